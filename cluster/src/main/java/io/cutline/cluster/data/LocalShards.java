@@ -1,0 +1,10 @@
+package io.cutline.cluster.data;
+
+import io.cutline.shard.Shard;
+import java.util.Optional;
+import java.util.UUID;
+
+/** The copies on this node that may be read. A doubtful copy is not among them. */
+public interface LocalShards {
+    Optional<Shard> shard(UUID index, int epoch, int shard);
+}

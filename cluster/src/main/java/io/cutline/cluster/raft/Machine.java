@@ -1,0 +1,38 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** The state that a Raft group replicates. One thread at a time applies entries or installs a snapshot. */
+public interface Machine {
+    /** A place in the log. */
+    record Position(long term, long index) {
+        public static final Position NONE = new Position(0, -1);
+    }
+
+    /**
+     * Applies a committed entry, alike on every copy. Indices rise and have gaps. The result goes to the leader's
+     * {@link RaftCopy#submit}. Throwing fails this copy.
+     */
+    Object apply(Position position, byte[] entry) throws IOException;
+
+    /** The entry up to which the state is on disk. The log may be dropped that far, and is replayed from there. Cheap. */
+    Position durable();
+
+    /** Pins the files that hold the durable state, for a copy that is too far behind to use the log. */
+    Snapshot snapshot() throws IOException;
+
+    interface Snapshot extends AutoCloseable {
+        Position position();
+
+        /** From a relative name, which may have folders in it, to the file here. */
+        Map<String, Path> files();
+
+        @Override
+        void close();
+    }
+
+    /** Replaces the state with another copy's snapshot, whose files are synced in a folder that this may move. Atomic across a crash. */
+    void install(Path folder) throws IOException;
+}

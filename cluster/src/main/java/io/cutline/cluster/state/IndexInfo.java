@@ -1,0 +1,37 @@
+package io.cutline.cluster.state;
+
+import io.cutline.core.data.Mapping;
+import java.util.List;
+import java.util.UUID;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * An index.
+ *
+ * @param uuid new each time that the name is created
+ * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
+ * @param open false until every group has elected a leader. Only an open index takes writes
+ */
+public record IndexInfo(
+        String name,
+        UUID uuid,
+        int epoch,
+        boolean open,
+        IndexSettings settings,
+        Mapping mapping,
+        List<GroupInfo> groups) {
+    /** The shard that holds a document. This is part of the format on disk. */
+    public int shardOf(String id) {
+        return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), settings.shards());
+    }
+
+    public GroupInfo groupOf(int shard) {
+        for (GroupInfo group : groups) {
+            if (group.holds(shard)) {
+                return group;
+            }
+        }
+        throw new IllegalArgumentException("index %s has no shard %d".formatted(name, shard));
+    }
+}

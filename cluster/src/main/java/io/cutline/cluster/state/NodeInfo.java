@@ -1,0 +1,8 @@
+package io.cutline.cluster.state;
+
+/**
+ * A node that has joined. Addresses are {@code host:port}.
+ *
+ * @param up whether the metadata leader hears from it. A hint: nothing is safe because of it
+ */
+public record NodeInfo(String name, String transport, String http, String sql, boolean up, boolean draining) {}

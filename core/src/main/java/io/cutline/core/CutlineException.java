@@ -1,0 +1,37 @@
+package io.cutline.core;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** A failure that a client is told about. Its code and message survive a trip between nodes. */
+public class CutlineException extends RuntimeException {
+    private final ErrorCode code;
+
+    public CutlineException(ErrorCode code, String message) {
+        this(code, message, null);
+    }
+
+    public CutlineException(ErrorCode code, String message, Throwable cause) {
+        super(message, cause);
+        this.code = code;
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+
+    /** The coded failure inside what a future threw. Anything without a code is a bug, and becomes INTERNAL. */
+    public static CutlineException of(Throwable failure) {
+        Throwable cause = failure;
+        while ((cause instanceof CompletionException || cause instanceof ExecutionException)
+                && cause.getCause() != null) {
+            cause = cause.getCause();
+        }
+        return switch (cause) {
+            case CutlineException coded -> coded;
+            case CancellationException _ -> new CutlineException(ErrorCode.CANCELLED, "cancelled", cause);
+            default -> new CutlineException(ErrorCode.INTERNAL, cause.toString(), cause);
+        };
+    }
+}

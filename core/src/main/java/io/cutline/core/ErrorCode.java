@@ -1,0 +1,67 @@
+package io.cutline.core;
+
+/** Why a request failed, in the words of each protocol: a SQLSTATE, an HTTP status and a REST error type. */
+public enum ErrorCode {
+    // Documents and indices.
+    BAD_REQUEST("22023", 400, "illegal_argument_exception"),
+    BAD_DOCUMENT("22P02", 400, "mapper_parsing_exception"),
+    BAD_INDEX_NAME("42602", 400, "invalid_index_name_exception"),
+    INDEX_EXISTS("42P07", 400, "resource_already_exists_exception"),
+    INDEX_NOT_FOUND("42P01", 404, "index_not_found_exception"),
+    DOCUMENT_MISSING("P0002", 404, "document_missing_exception"),
+    VERSION_CONFLICT("40001", 409, "version_conflict_engine_exception"),
+    TOO_LARGE("54000", 413, "content_too_long_exception"),
+    TOO_MANY_TERMS("54000", 400, "too_many_terms_exception"),
+
+    // Limits. Nothing was applied.
+    OVERLOADED("53000", 429, "rejected_execution_exception"),
+    DISK_FULL("53100", 429, "cluster_block_exception"),
+    OUT_OF_MEMORY("53200", 429, "circuit_breaking_exception"),
+
+    // The cluster. For a write, the outcome is unknown.
+    UNAVAILABLE("58000", 503, "unavailable_shards_exception"),
+    CUT_UNAVAILABLE("58000", 503, "cut_unavailable_exception"),
+    INTERNAL("XX000", 500, "internal_exception"),
+
+    // Statements.
+    SYNTAX_ERROR("42601", 400, "syntax_error"),
+    UNSUPPORTED("0A000", 400, "feature_not_supported"),
+    CUT_DOES_NOT_COVER("40001", 409, "serialization_failure"),
+    CANCELLED("57014", 408, "query_canceled"),
+
+    // Values.
+    DIVISION_BY_ZERO("22012", 400, "division_by_zero"),
+    OUT_OF_RANGE("22003", 400, "numeric_value_out_of_range"),
+    TOO_MANY_ROWS("21000", 400, "cardinality_violation");
+
+    private final String sqlState;
+    private final int httpStatus;
+    private final String restType;
+
+    ErrorCode(String sqlState, int httpStatus, String restType) {
+        this.sqlState = sqlState;
+        this.httpStatus = httpStatus;
+        this.restType = restType;
+    }
+
+    public String sqlState() {
+        return sqlState;
+    }
+
+    public int httpStatus() {
+        return httpStatus;
+    }
+
+    public String restType() {
+        return restType;
+    }
+
+    /** An exception with this code, whose message is {@code parts} joined. */
+    public CutlineException error(Object... parts) {
+        StringBuilder message = new StringBuilder();
+        for (Object part : parts) {
+            message.append(part);
+        }
+        return new CutlineException(this, message.toString());
+    }
+}

@@ -1,0 +1,13 @@
+package io.cutline.core.data;
+
+import java.util.List;
+
+/** A named, typed column of an index or of a result. */
+public record Column(String name, Type type) {
+    public static final Column ID = new Column("_id", Type.TEXT);
+    public static final Column SHARD = new Column("_shard", Type.INTEGER);
+    public static final Column SEQ_NO = new Column("_seq_no", Type.BIGINT);
+
+    /** The columns that every index has, and that {@code *} leaves out. */
+    public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO);
+}

@@ -1,0 +1,56 @@
+package io.cutline.core.data;
+
+import io.cutline.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The fields of an index, in the order declared. Nested fields have dotted names.
+ *
+ * <p>Fields are only ever appended, so a field's position is stable, and of two mappings of one index the longer is the newer.
+ */
+public record Mapping(List<Field> fields) {
+    public static final Mapping EMPTY = new Mapping(List.of());
+
+    public record Field(String name, FieldType type) {
+        public Column column() {
+            return new Column(name, type.sqlType());
+        }
+    }
+
+    public Mapping {
+        fields = List.copyOf(fields);
+    }
+
+    public Optional<Field> field(String name) {
+        return fields.stream().filter(field -> field.name().equals(name)).findFirst();
+    }
+
+    public boolean isNewerThan(Mapping other) {
+        return fields.size() > other.fields.size();
+    }
+
+    /** This mapping with the fields that it lacks. Refuses a change of type, and a name used for both a value and an object. */
+    public Mapping with(List<Field> more) {
+        List<Field> merged = new ArrayList<>(fields);
+        for (Field added : more) {
+            if (!merged.contains(added)) {
+                merged.forEach(known -> refuseClash(known, added));
+                merged.add(added);
+            }
+        }
+        return new Mapping(merged);
+    }
+
+    private static void refuseClash(Field known, Field added) {
+        if (known.name().equals(added.name())) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
+        }
+        if (known.name().startsWith(added.name() + ".") || added.name().startsWith(known.name() + ".")) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "fields [", known.name(), "] and [", added.name(), "] use one name for a value and an object");
+        }
+    }
+}

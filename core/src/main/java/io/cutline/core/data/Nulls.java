@@ -1,0 +1,20 @@
+package io.cutline.core.data;
+
+/** The null flags that the primitive vectors share. */
+final class Nulls {
+    private Nulls() {}
+
+    /** The flags of the picked rows, or null when none is NULL. */
+    static boolean[] gather(boolean[] nulls, int[] rows, int count) {
+        boolean[] picked = null;
+        for (int i = 0; i < count; i++) {
+            if (rows[i] < 0 || (nulls != null && nulls[rows[i]])) {
+                if (picked == null) {
+                    picked = new boolean[count];
+                }
+                picked[i] = true;
+            }
+        }
+        return picked;
+    }
+}

@@ -1,0 +1,45 @@
+package io.cutline.core.data;
+
+/** The SQL types, which are PostgreSQL's. Each says how a vector stores it and how {@link Vector#get} boxes it. */
+public enum Type {
+    /** 0 or 1, boxed as Boolean. Every other type stored as a long is boxed as Long. */
+    BOOLEAN("boolean", Storage.LONG),
+    SMALLINT("smallint", Storage.LONG),
+    INTEGER("integer", Storage.LONG),
+    BIGINT("bigint", Storage.LONG),
+    /** BigDecimal. */
+    NUMERIC("numeric", Storage.OBJECT),
+    DOUBLE("double precision", Storage.DOUBLE),
+    /** String, ordered by code point as the C collation does, which is not the order of String.compareTo. */
+    TEXT("text", Storage.OBJECT),
+    /** Days since 1970. */
+    DATE("date", Storage.LONG),
+    /** Microseconds since 1970. */
+    TIMESTAMP("timestamp without time zone", Storage.LONG),
+    /** Microseconds since 1970. The time zone is always UTC. */
+    TIMESTAMPTZ("timestamp with time zone", Storage.LONG),
+    /** {@link Interval}. */
+    INTERVAL("interval", Storage.OBJECT);
+
+    public enum Storage {
+        LONG,
+        DOUBLE,
+        OBJECT
+    }
+
+    private final String sqlName;
+    private final Storage storage;
+
+    Type(String sqlName, Storage storage) {
+        this.sqlName = sqlName;
+        this.storage = storage;
+    }
+
+    public String sqlName() {
+        return sqlName;
+    }
+
+    public Storage storage() {
+        return storage;
+    }
+}

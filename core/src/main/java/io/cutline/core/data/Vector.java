@@ -1,0 +1,30 @@
+package io.cutline.core.data;
+
+import io.cutline.core.wire.Codec;
+import java.util.List;
+
+/** One column of a batch. Inner loops take the array of the concrete record; the rest may use {@link #get}. */
+public sealed interface Vector permits LongVector, DoubleVector, ObjectVector {
+    Codec<Vector> CODEC = new VectorCodec();
+
+    Type type();
+
+    int size();
+
+    boolean isNull(int row);
+
+    /** The value, boxed as {@link Type} describes, or null. */
+    Object get(int row);
+
+    /** The first {@code count} of {@code rows}, in that order. A row of -1 gives NULL, as outer joins need. */
+    Vector gather(int[] rows, int count);
+
+    /** An estimate that errs high, for memory budgets. */
+    long sizeInBytes();
+
+    static Vector of(Type type, List<?> values) {
+        VectorBuilder builder = new VectorBuilder(type, values.size());
+        values.forEach(builder::add);
+        return builder.build();
+    }
+}

@@ -1,0 +1,76 @@
+package io.cutline.core.data;
+
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/** A vector on the wire: its type and size, its null flags if it has any, then the values that are not NULL. */
+final class VectorCodec implements Codec<Vector> {
+    private static final Type[] TYPES = Type.values();
+
+    @Override
+    public void write(WireOut out, Vector vector) {
+        int size = vector.size();
+        boolean anyNull = false;
+        for (int row = 0; row < size && !anyNull; row++) {
+            anyNull = vector.isNull(row);
+        }
+        out.writeCount(vector.type().ordinal());
+        out.writeCount(size);
+        out.writeBoolean(anyNull);
+        for (int row = 0; row < size; row++) {
+            if (anyNull) {
+                out.writeBoolean(vector.isNull(row));
+            }
+            if (!vector.isNull(row)) {
+                writeValue(out, vector, row);
+            }
+        }
+    }
+
+    private static void writeValue(WireOut out, Vector vector, int row) {
+        switch (vector) {
+            case LongVector longs -> out.writeLong(longs.values()[row]);
+            case DoubleVector doubles -> out.writeDouble(doubles.values()[row]);
+            case ObjectVector objects -> writeObject(out, objects.values()[row]);
+        }
+    }
+
+    private static void writeObject(WireOut out, Object value) {
+        switch (value) {
+            case String text -> out.writeString(text);
+            case BigDecimal number -> {
+                out.writeLong(number.scale());
+                out.writeBytes(number.unscaledValue().toByteArray());
+            }
+            default -> Codec.of(Interval.class).write(out, (Interval) value);
+        }
+    }
+
+    @Override
+    public Vector read(WireIn in) {
+        Type type = TYPES[in.readCount()];
+        int size = in.readLength();
+        boolean anyNull = in.readBoolean();
+        VectorBuilder builder = new VectorBuilder(type, size);
+        for (int row = 0; row < size; row++) {
+            if (anyNull && in.readBoolean()) {
+                builder.addNull();
+                continue;
+            }
+            switch (type) {
+                case TEXT -> builder.add(in.readString());
+                case DOUBLE -> builder.addDouble(in.readDouble());
+                case INTERVAL -> builder.add(Codec.of(Interval.class).read(in));
+                case NUMERIC -> {
+                    int scale = (int) in.readLong();
+                    builder.add(new BigDecimal(new BigInteger(in.readBytes()), scale));
+                }
+                default -> builder.addLong(in.readLong());
+            }
+        }
+        return builder.build();
+    }
+}

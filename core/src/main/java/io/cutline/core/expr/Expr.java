@@ -1,0 +1,54 @@
+package io.cutline.core.expr;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+
+/** A typed scalar expression over the columns of one batch. Every cast is explicit, so arguments already have the types that their function takes. */
+public sealed interface Expr {
+    Expr TRUE = new Literal(Type.BOOLEAN, true);
+
+    Type type();
+
+    /** The input's column at this position. */
+    record Ref(int index, Type type) implements Expr {}
+
+    /** A constant, held as a vector of one row so that it can travel. Equal by type and value. */
+    record Literal(Vector single) implements Expr {
+        public Literal(Type type, Object value) {
+            this(Vector.of(type, Collections.singletonList(value)));
+        }
+
+        @Override
+        public Type type() {
+            return single.type();
+        }
+
+        public Object value() {
+            return single.get(0);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Literal literal
+                    && type() == literal.type()
+                    && Objects.equals(value(), literal.value());
+        }
+
+        @Override
+        public int hashCode() {
+            return Objects.hashCode(value());
+        }
+    }
+
+    /** A statement's parameter, counted from 0. It is replaced by a literal before the plan runs. */
+    record Param(int index, Type type) implements Expr {}
+
+    record Call(Op op, Type type, List<Expr> args) implements Expr {
+        public Call {
+            args = List.copyOf(args);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.cutline.core.wire;
+
+/** Writes and reads values of one type. Reading what was written gives an equal value. Thread-safe. */
+public interface Codec<T> {
+    void write(WireOut out, T value);
+
+    T read(WireIn in);
+
+    /**
+     * The codec of a public record, enum or sealed interface, built from primitives, String, UUID, byte[], int[], long[],
+     * List, Set, Map, Optional and other such types. Nothing may be null. A type with a public static {@code CODEC}
+     * field is encoded by that.
+     */
+    @SuppressWarnings("unchecked")
+    static <T> Codec<T> of(Class<T> type) {
+        return (Codec<T>) DerivedCodecs.of(type);
+    }
+
+    default byte[] encode(T value) {
+        WireOut out = new WireOut();
+        write(out, value);
+        return out.toBytes();
+    }
+
+    default T decode(byte[] bytes) {
+        return read(new WireIn(bytes));
+    }
+}

@@ -1,0 +1,80 @@
+package io.cutline.core.wire;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Reads what {@link WireOut} wrote. Damaged input throws, and cannot ask for more memory than it is long. */
+public final class WireIn {
+    /** Far deeper than any plan that the SQL front end admits, and shallow enough for a thread's stack. */
+    private static final int MAX_DEPTH = 1200;
+
+    private final byte[] bytes;
+    private int position;
+    private int depth;
+
+    public WireIn(byte[] bytes) {
+        this.bytes = bytes;
+    }
+
+    public boolean readBoolean() {
+        return bytes[position++] != 0;
+    }
+
+    public int readCount() {
+        return Math.toIntExact(readUnsigned());
+    }
+
+    /** Reads the number of items that follow, each of which takes a byte or more. */
+    public int readLength() {
+        int length = readCount();
+        if (length < 0 || length > bytes.length - position) {
+            throw new IllegalArgumentException("length " + length + " runs past the end of the message");
+        }
+        return length;
+    }
+
+    public long readLong() {
+        long folded = readUnsigned();
+        return (folded >>> 1) ^ -(folded & 1);
+    }
+
+    public double readDouble() {
+        position += Double.BYTES;
+        return ByteBuffer.wrap(bytes).getDouble(position - Double.BYTES);
+    }
+
+    public String readString() {
+        int length = readLength();
+        position += length;
+        return new String(bytes, position - length, length, StandardCharsets.UTF_8);
+    }
+
+    public byte[] readBytes() {
+        int length = readLength();
+        position += length;
+        return Arrays.copyOfRange(bytes, position - length, position);
+    }
+
+    void descend() {
+        if (++depth > MAX_DEPTH) {
+            throw new IllegalArgumentException("message is nested too deeply");
+        }
+    }
+
+    void ascend() {
+        depth--;
+    }
+
+    private long readUnsigned() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = bytes[position++];
+            value |= (long) (next & 0x7F) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new IllegalArgumentException("integer does not end");
+    }
+}

@@ -1,0 +1,24 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.state.IndexInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Where a query gets its cut. */
+public interface Cuts {
+    /**
+     * What a query needs of its cut.
+     *
+     * @param indices it must cover all of these
+     * @param leastId the connection's last cut, or {@code min_cut}, or 0
+     * @param latest whether it must hold every write acknowledged before now
+     */
+    record Wanted(List<IndexInfo> indices, long leastId, boolean latest, Duration maxStaleness) {}
+
+    /**
+     * The newest cut that will do, at once if there is one. Otherwise it waits, and fails with CUT_UNAVAILABLE and the shards
+     * at fault once waiting is no longer reasonable. Cancel the future to stop waiting.
+     */
+    CompletableFuture<CutLease> acquire(Wanted wanted);
+}

@@ -1,0 +1,26 @@
+package io.cutline.join;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.expr.Expr;
+import io.cutline.cut.Cut;
+import io.cutline.join.plan.Plan;
+import java.util.List;
+import java.util.Map;
+
+/** Runs plans. Its calls block, so each query has a virtual thread. */
+public interface Engine {
+    /**
+     * One run of a plan.
+     *
+     * @param params values for the plan's {@code Expr.Param}s
+     * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
+     * @param cache whether work of earlier queries may be reused
+     */
+    record Query(Plan plan, List<Expr.Literal> params, Map<String, IndexInfo> indices, Cut cut, boolean cache) {}
+
+    /** Returns at once. The work begins with the first {@link Execution#next}. */
+    Execution start(Query query);
+
+    /** The lines of EXPLAIN: which side would drive each join now, and how its keys would travel. */
+    List<String> explain(Query query);
+}

@@ -1,0 +1,28 @@
+package io.cutline.join;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A running query. One thread pulls its rows; it runs only a bounded way ahead of that thread. */
+public interface Execution extends AutoCloseable {
+    /** The next rows, or empty at the end. Throws if the whole answer cannot be given. */
+    Optional<Batch> next();
+
+    /** From any thread: makes {@link #next} throw this, promptly. */
+    void cancel(CutlineException reason);
+
+    /** The work so far. */
+    Stats stats();
+
+    record Stats(long keysPushed, Map<String, Long> docsVisited, long bytesShipped, long retries, long hedges) {}
+
+    /** The lines of EXPLAIN ANALYZE, once the rows have ended. */
+    List<String> analysis();
+
+    /** Frees what the query holds, on every node. */
+    @Override
+    void close();
+}

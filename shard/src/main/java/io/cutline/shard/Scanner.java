@@ -1,0 +1,43 @@
+package io.cutline.shard;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.expr.SortKey;
+import java.util.List;
+import java.util.Optional;
+
+/** One {@link ScanSpec}, ready to run on any local shard of its index. Several threads may use it at once. */
+public interface Scanner {
+    /**
+     * Gives the matching rows whose sequence numbers are above {@code afterSeqNo}, in rising order of those numbers. Every
+     * copy has the same order, so a scan that stopped here can go on elsewhere.
+     *
+     * @return the rows visited: all that a column scan or a posting list touched
+     */
+    long scan(ShardReader reader, long afterSeqNo, Pages sink);
+
+    interface Pages {
+        /** Takes the next rows, which end at {@code throughSeqNo}, and says whether to go on. */
+        boolean accept(Batch rows, long throughSeqNo);
+    }
+
+    /**
+     * Gives the matching rows of all the readers, in any order and in batches that span shards.
+     *
+     * @param first if present, promising rows come early, and rows that sort after the sink's bound may be left out
+     * @return the rows visited
+     */
+    long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink);
+
+    interface Rows {
+        /** Takes more rows, and says whether to go on. */
+        boolean accept(Batch rows);
+
+        /** The worst value of the sort column that is still wanted, ties included. Null while every row is. */
+        default Object bound() {
+            return null;
+        }
+    }
+
+    /** About how many rows match, from a sample that costs far less than the scan. */
+    long estimate(List<ShardReader> readers);
+}

@@ -1,0 +1,68 @@
+package io.cutline.shard;
+
+import io.cutline.core.data.Mapping;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One copy of one shard. Copies that apply the same log entries give the same results and the same numbers.
+ *
+ * <p>One thread at a time applies entries. Any thread may do the rest. The caller keeps the write-ahead log: after a
+ * crash the shard holds its last commit.
+ */
+public interface Shard extends AutoCloseable {
+    /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every copy. */
+    record Stamp(long logIndex, long term, long timeMillis) {}
+
+    /** Applies an entry's writes in order. A bad document fails alone. Throws only when this copy is unusable. */
+    List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException;
+
+    /** The newest entry applied, or -1. A replay of the log skips entries up to it. */
+    long appliedLogIndex();
+
+    /** The newest sequence number, or -1. */
+    long maxSeqNo();
+
+    /** The number of documents now. */
+    long count();
+
+    Lookup get(String id) throws IOException;
+
+    Opened openReader(long seqNo);
+
+    sealed interface Opened {
+        record Ready(ShardReader reader) implements Opened {}
+
+        record Behind(long maxSeqNo) implements Opened {}
+
+        record Expired(long floorSeqNo) implements Opened {}
+    }
+
+    /**
+     * Keeps {@code seqNo} and every later number readable for this long, in place of the holder's earlier lease. Without
+     * a lease, a number stays readable for a short time after it is passed, or after the shard is opened.
+     */
+    void lease(String holder, long seqNo, Duration duration);
+
+    /** Makes every entry applied so far durable. Slow, but holds up neither writes nor readers. Free when nothing has changed. */
+    void commit() throws IOException;
+
+    /** Keeps the files of the last commit from being deleted. Copied into an empty folder, they open as this shard. */
+    CommitFiles pinCommit() throws IOException;
+
+    interface CommitFiles extends AutoCloseable {
+        /** Names within the shard's folder. */
+        List<String> names();
+
+        @Override
+        void close();
+    }
+
+    /** Reads the last commit against its checksums. */
+    void verify() throws IOException;
+
+    /** Drops what is not committed. Readers that are open stay valid. */
+    @Override
+    void close();
+}

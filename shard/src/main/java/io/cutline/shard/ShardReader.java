@@ -1,0 +1,11 @@
+package io.cutline.shard;
+
+/** A shard exactly as it was after one sequence number. It stays so until closed. */
+public interface ShardReader extends AutoCloseable {
+    int shard();
+
+    long seqNo();
+
+    @Override
+    void close();
+}

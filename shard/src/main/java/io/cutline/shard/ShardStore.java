@@ -1,0 +1,30 @@
+package io.cutline.shard;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/** What the shards on one node share: key dictionaries, a memory budget, and the threads that flush and merge. */
+public interface ShardStore extends AutoCloseable {
+    record Settings(UUID index, int shard, int maxTermsCount, Duration refreshInterval) {}
+
+    /**
+     * Opens the shard in a folder, or creates it where the folder has no commit. Checks every checksum first.
+     *
+     * @param onFailure told once if background work finds the copy unusable
+     * @throws org.apache.lucene.index.CorruptIndexException for any damaged or missing file
+     */
+    Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException;
+
+    /**
+     * Prepares a scan once, for all this node's shards of an index.
+     *
+     * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
+     */
+    Scanner scanner(UUID index, ScanSpec spec);
+
+    @Override
+    void close();
+}

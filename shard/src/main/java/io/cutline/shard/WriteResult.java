@@ -1,0 +1,21 @@
+package io.cutline.shard;
+
+import io.cutline.core.ErrorCode;
+import java.util.Optional;
+
+/** What became of one write. Only {@link Applied} took a sequence number. */
+public sealed interface WriteResult {
+    enum Effect {
+        CREATED,
+        UPDATED,
+        DELETED
+    }
+
+    record Applied(Effect effect, Version version) implements WriteResult {}
+
+    /** A delete found no document. It names the earlier delete, if that is still remembered. */
+    record NothingToDelete(Optional<Version> deleted) implements WriteResult {}
+
+    /** A code with a 4xx status means not applied; one with a 5xx status means unknown. */
+    record Failed(ErrorCode code, String reason) implements WriteResult {}
+}
