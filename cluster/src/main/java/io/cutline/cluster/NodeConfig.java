@@ -1,0 +1,39 @@
+package io.cutline.cluster;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How to start a node. Addresses are {@code host:port}.
+ *
+ * @param bind where the transport listens
+ * @param transport where the other nodes reach it
+ * @param http where clients reach it. Only passed on, as is {@code sql}
+ * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
+ * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ */
+public record NodeConfig(
+        String name,
+        Path data,
+        InetSocketAddress bind,
+        String transport,
+        String http,
+        String sql,
+        List<String> seeds,
+        Duration rebuildAfter) {
+    public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
+
+    public NodeConfig {
+        seeds = List.copyOf(seeds);
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,63}")) {
+            throw new IllegalArgumentException(
+                    "a node's name is 1 to 64 letters, digits, dots, dashes and underscores, which [" + name
+                            + "] is not");
+        }
+        if (seeds.isEmpty()) {
+            throw new IllegalArgumentException("a node needs at least one seed");
+        }
+    }
+}

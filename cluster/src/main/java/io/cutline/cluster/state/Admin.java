@@ -1,0 +1,38 @@
+package io.cutline.cluster.state;
+
+import io.cutline.core.data.Mapping;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What an operator can ask of the cluster, from any node. Futures fail with a {@link io.cutline.core.CutlineException}.
+ * A change is retried across a failover of the metadata, applied once, and known to every responsive node when its future completes.
+ */
+public interface Admin {
+    /** Completes when the index takes writes. Fails with BAD_INDEX_NAME, INDEX_EXISTS or BAD_REQUEST. */
+    CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping);
+
+    CompletableFuture<Void> deleteIndex(String name);
+
+    /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
+    CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields);
+
+    /** Starts or stops moving every copy off a node. */
+    CompletableFuture<Void> drain(String node, boolean draining);
+
+    /** Removes a node that is down from the list of nodes. Refused while it holds a copy. */
+    CompletableFuture<Void> forgetNode(String node);
+
+    /**
+     * Lets each group of the index that has no leader go on with the copies on the nodes that are up, or empty if there
+     * are none. Acknowledged writes may be lost, so the index gets a new epoch.
+     */
+    CompletableFuture<Void> acceptDataLoss(String index);
+
+    /** Asks every node how its copies are now. Never fails: without the metadata, the answer is red. */
+    CompletableFuture<Health> health();
+
+    /** The first health that is {@code wanted} or better, or else the last one seen before the timeout. */
+    CompletableFuture<Health> awaitHealth(Health.Status wanted, Duration timeout);
+}

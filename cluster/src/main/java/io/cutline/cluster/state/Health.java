@@ -1,0 +1,50 @@
+package io.cutline.cluster.state;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * How the cluster was at some time after it was asked.
+ *
+ * @param state the metadata that the rest was judged against
+ * @param answering the nodes that answered
+ * @param metadataLeader the node that leads the metadata, which also assembles cuts
+ * @param copies one for each copy that each shard has or should have, by index and shard
+ * @param problems in plain words, what keeps the status from being green
+ */
+public record Health(
+        Status status,
+        ClusterState state,
+        Set<String> answering,
+        Optional<String> metadataLeader,
+        List<Copy> copies,
+        List<String> problems) {
+    /** From best to worst. */
+    public enum Status {
+        /** Every copy is there, out of doubt and caught up. */
+        GREEN,
+        /** Every group has a leader. */
+        YELLOW,
+        RED;
+
+        public boolean isAtLeast(Status other) {
+            return compareTo(other) <= 0;
+        }
+    }
+
+    public enum CopyState {
+        STARTED,
+        /** Started, and about to be replaced by a copy on another node. */
+        RELOCATING,
+        /** Opening, doubtful, or catching up. */
+        INITIALIZING,
+        /** It has no node, or its node does not answer. */
+        UNASSIGNED
+    }
+
+    /** One copy of one shard. */
+    public record Copy(
+            String index, int shard, Optional<String> node, boolean leader, CopyState state, OptionalLong docs) {}
+}
