@@ -1,0 +1,32 @@
+package io.cutline.sql;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cut.Cut;
+import java.util.List;
+
+/**
+ * The cut that a statement read, as clients are told of it.
+ *
+ * @param ageMillis the cut holds every write acknowledged more than this long before the statement began
+ * @param indices every index that the statement names
+ */
+public record CutReport(Cut cut, long ageMillis, List<IndexInfo> indices) {
+    /** The CUT of the public interface. Index names hold nothing that JSON would escape. */
+    public String toJson(boolean withSeqNos) {
+        StringBuilder json = new StringBuilder(withSeqNos ? 4096 : 64);
+        json.append("{\"id\":\"").append(cut.id()).append("\",\"age_ms\":").append(ageMillis);
+        if (withSeqNos) {
+            json.append(",\"seq_no\":{");
+            for (int i = 0; i < indices.size(); i++) {
+                json.append(i == 0 ? "\"" : ",\"").append(indices.get(i).name()).append("\":[");
+                long[] seqNos = cut.seqNos(indices.get(i));
+                for (int shard = 0; shard < seqNos.length; shard++) {
+                    json.append(shard == 0 ? "" : ",").append(seqNos[shard]);
+                }
+                json.append(']');
+            }
+            json.append('}');
+        }
+        return json.append('}').toString();
+    }
+}

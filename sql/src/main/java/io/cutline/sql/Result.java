@@ -1,0 +1,28 @@
+package io.cutline.sql;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.join.Execution;
+import java.util.List;
+import java.util.Optional;
+
+/** One run of a statement. It must be closed, whether or not its rows were read. */
+public interface Result extends AutoCloseable {
+    /** As {@link Prepared#columns}. */
+    Optional<List<Column>> columns();
+
+    /** The next rows, never none, or empty at the end. Throws if the whole answer cannot be given. */
+    Optional<Batch> next();
+
+    /** PostgreSQL's command tag, such as {@code SET}, or {@code SELECT 3} if the caller sent three rows. */
+    String tag(long rowsSent);
+
+    /** Empty if the statement names no index. */
+    Optional<CutReport> cut();
+
+    /** The work so far. */
+    Execution.Stats stats();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,63 @@
+package io.cutline.sql;
+
+import io.cutline.core.data.Type;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of one connection: its settings, its transaction, its named statements and its newest cut.
+ *
+ * <p>Calls block, and come from one thread at a time; only {@link #cancel} may come from another. Failures are {@code
+ * CutlineException}s, and any failure aborts an open transaction. Several results may be open at once, as portals are.
+ */
+public interface Session extends AutoCloseable {
+    /** What ReadyForQuery reports. */
+    enum Status {
+        IDLE,
+        IN_TRANSACTION,
+        FAILED
+    }
+
+    /**
+     * Runs a string of statements. Each call of {@code next} starts one, so finish and close its result before asking for
+     * another. A string without statements gives none.
+     */
+    Iterator<Result> run(String statements);
+
+    /**
+     * Prepares at most one statement.
+     *
+     * @param declared the types of the first parameters, with null for each that is to be inferred
+     */
+    Prepared prepare(String statement, List<Type> declared);
+
+    /** Starts a statement, with a value for each parameter: null, or boxed as its {@link Type} describes. */
+    Result execute(Prepared statement, List<Object> values);
+
+    /** Keeps a statement until {@link #forget} or DEALLOCATE. Only the empty name may be given twice. */
+    void remember(String name, Prepared statement);
+
+    /** Fails if no statement has this name. */
+    Prepared recall(String name);
+
+    void forget(String name);
+
+    /** As SET does. */
+    void set(String name, String value);
+
+    /** The settings that PostgreSQL reports by ParameterStatus. The same object until one of them changes. */
+    Map<String, String> reportedSettings();
+
+    Status status();
+
+    /** Aborts an open transaction, for a failure that the protocol found by itself. */
+    void fail();
+
+    /** From any thread: makes the call that is now blocked, if any, fail promptly with CANCELLED. */
+    void cancel();
+
+    /** Closes every open result and ends the transaction. */
+    @Override
+    void close();
+}
