@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /** One node of the index tier. */
+@SuppressWarnings("DoNotCallSuggester")
 public final class ClusterNode implements AutoCloseable {
     private ClusterNode() {}
 
