@@ -30,6 +30,20 @@ public enum ErrorCode {
     CANCELLED("57014", 408, "query_canceled"),
 
     // Values.
+    UNDEFINED_FUNCTION("42883", 400, "undefined_function"),
+    AMBIGUOUS_FUNCTION("42725", 400, "ambiguous_function"),
+    DATATYPE_MISMATCH("42804", 400, "datatype_mismatch"),
+    CANNOT_CAST("42846", 400, "cannot_coerce"),
+    INDETERMINATE_TYPE("42P18", 400, "indeterminate_datatype"),
+    INVALID_TEXT("22P02", 400, "invalid_text_representation"),
+    INVALID_DATETIME("22007", 400, "invalid_datetime_format"),
+    DATETIME_OVERFLOW("22008", 400, "datetime_field_overflow"),
+    INVALID_TIME_ZONE("22009", 400, "invalid_time_zone_displacement_value"),
+    INTERVAL_OVERFLOW("22015", 400, "interval_field_overflow"),
+    INVALID_ESCAPE("22025", 400, "invalid_escape_sequence"),
+    INVALID_LOGARITHM("2201E", 400, "invalid_argument_for_logarithm"),
+    INVALID_POWER("2201F", 400, "invalid_argument_for_power_function"),
+    INVALID_SUBSTRING("22011", 400, "substring_error"),
     DIVISION_BY_ZERO("22012", 400, "division_by_zero"),
     OUT_OF_RANGE("22003", 400, "numeric_value_out_of_range"),
     TOO_MANY_ROWS("21000", 400, "cardinality_violation");

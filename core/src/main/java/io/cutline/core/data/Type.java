@@ -19,7 +19,9 @@ public enum Type {
     /** Microseconds since 1970. The time zone is always UTC. */
     TIMESTAMPTZ("timestamp with time zone", Storage.LONG),
     /** {@link Interval}. */
-    INTERVAL("interval", Storage.OBJECT);
+    INTERVAL("interval", Storage.OBJECT),
+    /** A string literal, NULL or parameter whose context has yet to give it a type. No plan holds one. */
+    UNKNOWN("unknown", Storage.OBJECT);
 
     public enum Storage {
         LONG,
@@ -41,5 +43,17 @@ public enum Type {
 
     public Storage storage() {
         return storage;
+    }
+
+    public boolean isInteger() {
+        return this == SMALLINT || this == INTEGER || this == BIGINT;
+    }
+
+    public boolean isNumber() {
+        return isInteger() || this == NUMERIC || this == DOUBLE;
+    }
+
+    public boolean isTimestamp() {
+        return this == TIMESTAMP || this == TIMESTAMPTZ;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Objects;
 /** A typed scalar expression over the columns of one batch. Every cast is explicit, so arguments already have the types that their function takes. */
 public sealed interface Expr {
     Expr TRUE = new Literal(Type.BOOLEAN, true);
+    Expr FALSE = new Literal(Type.BOOLEAN, false);
 
     Type type();
 
@@ -49,6 +50,10 @@ public sealed interface Expr {
     record Call(Op op, Type type, List<Expr> args) implements Expr {
         public Call {
             args = List.copyOf(args);
+        }
+
+        public Expr arg(int index) {
+            return args.get(index);
         }
     }
 }

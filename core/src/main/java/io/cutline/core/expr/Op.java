@@ -1,8 +1,8 @@
 package io.cutline.core.expr;
 
-/** The operators and functions of a {@link Expr.Call}. */
+/** The operators and functions of a {@link Expr.Call}. Those without a comment are PostgreSQL's of the same name. */
 public enum Op {
-    // Any number of arguments.
+    // Any number of arguments. An argument raises no error on a row that an earlier one has decided.
     AND,
     OR,
     NOT,
@@ -21,14 +21,116 @@ public enum Op {
     /** Pairs of a condition and its result, then the ELSE result. A result is evaluated only for the rows that take it. */
     CASE,
     COALESCE,
+    GREATEST,
+    LEAST,
     /** To the type of the call. */
     CAST,
+    /** A numeric, a precision and a scale: what a cast to {@code numeric(p, s)} adds. */
+    FIT_NUMERIC,
     /** The text, then the words. */
     MATCH,
+
+    // Numbers, and for the first six also times and intervals.
     ADD,
     SUBTRACT,
     MULTIPLY,
     DIVIDE,
     MODULO,
-    NEGATE
+    NEGATE,
+    ABS,
+    SIGN,
+    CEIL,
+    FLOOR,
+    ROUND,
+    TRUNC,
+    DIV,
+    POWER,
+    SQRT,
+    CBRT,
+    EXP,
+    LN,
+    LOG,
+    PI,
+    DEGREES,
+    RADIANS,
+    SIN,
+    COS,
+    TAN,
+    ASIN,
+    ACOS,
+    ATAN,
+    ATAN2,
+    BIT_AND,
+    BIT_OR,
+
+    // Text.
+    /** The text, then a pattern whose escape character is the backslash. */
+    LIKE,
+    ILIKE,
+    /** A pattern and its escape character. Gives the same pattern escaped with backslashes. */
+    LIKE_ESCAPE,
+    /** The {@code ||} operator. */
+    APPEND,
+    CONCAT,
+    CONCAT_WS,
+    LENGTH,
+    OCTET_LENGTH,
+    LOWER,
+    UPPER,
+    INITCAP,
+    SUBSTR,
+    LEFT,
+    RIGHT,
+    STRPOS,
+    STARTS_WITH,
+    REPLACE,
+    TRANSLATE,
+    SPLIT_PART,
+    BTRIM,
+    LTRIM,
+    RTRIM,
+    LPAD,
+    RPAD,
+    REPEAT,
+    REVERSE,
+    ASCII,
+    CHR,
+    MD5,
+
+    // Times.
+    /** When the transaction began. {@link Exprs#bind} replaces it, so that every node sees one value. */
+    NOW,
+    DATE_TRUNC,
+    /** The field's name, then the value. It is {@code date_part} when its type is double. */
+    EXTRACT,
+    TO_TIMESTAMP,
+    MAKE_DATE;
+
+    public boolean isComparison() {
+        return this == EQ || this == NE || this == LT || this == LE || this == GT || this == GE;
+    }
+
+    /** The comparison that gives the same result with its arguments swapped. */
+    public Op flipped() {
+        return switch (this) {
+            case LT -> GT;
+            case LE -> GE;
+            case GT -> LT;
+            case GE -> LE;
+            default -> this;
+        };
+    }
+
+    /** Whether this comparison holds, given the sign of a comparator's result. */
+    public boolean holds(int order) {
+        return switch (this) {
+            case EQ -> order == 0;
+            case NE -> order != 0;
+            case LT -> order < 0;
+            case LE -> order <= 0;
+            case GT -> order > 0;
+            case GE -> order >= 0;
+            default -> throw new IllegalStateException(this + " is no comparison");
+        };
+    }
 }

@@ -1,0 +1,49 @@
+package io.cutline.core.expr.aggregate;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
+import java.util.List;
+
+/**
+ * One aggregate's running state for groups numbered from 0. For one thread.
+ *
+ * <p>However rows are divided between accumulators, merging their states gives the result of one that saw them all,
+ * except that sums of doubles round by their order. The caller numbers the groups, and applies DISTINCT.
+ */
+public interface Accumulator {
+    /** @param inputTypes the types of the columns that the call's positions refer to */
+    static Accumulator of(AggregateCall call, List<Type> inputTypes) {
+        Type type =
+                call.args().isEmpty() ? Type.BIGINT : inputTypes.get(call.args().getFirst());
+        return switch (call.kind()) {
+            case COUNT -> new Count(call);
+            case SUM, AVG ->
+                switch (type.storage()) {
+                    case LONG -> new IntegerSum(call);
+                    case DOUBLE -> new DoubleSum(call);
+                    case OBJECT -> new ObjectSum(call);
+                };
+            case MIN, MAX, BOOL_AND, BOOL_OR ->
+                type.storage() == Type.Storage.LONG ? new LongExtreme(call) : new BoxedExtreme(call);
+            case SINGLE_VALUE -> new SingleValue(call);
+        };
+    }
+
+    /** Adds each row that the call's filter admits to the group {@code groups[row]}. A group of -1 skips its row. */
+    void add(Batch input, int[] groups, int groupCount);
+
+    /** Adds each row of another accumulator's state to the group {@code groups[row]}, or to none for -1. */
+    void merge(List<Vector> state, int[] groups, int groupCount);
+
+    List<Type> stateTypes();
+
+    /** A copy of the state, one row a group. */
+    List<Vector> state(int groupCount);
+
+    /** One row a group. A group that was given no row has the aggregate of none. */
+    Vector result(int groupCount);
+
+    long sizeInBytes();
+}

@@ -1,0 +1,73 @@
+package io.cutline.core.expr.aggregate;
+
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.value.Numerics;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+
+/** {@code sum} and {@code avg} of integers, exact past 64 bits: a sum is {@code low + wraps * 2^64}. */
+final class IntegerSum extends CountingAccumulator {
+    private long[] lows = new long[0];
+    private long[] wraps = new long[0];
+
+    IntegerSum(AggregateCall call) {
+        super(call);
+    }
+
+    @Override
+    void grow(int capacity) {
+        lows = Arrays.copyOf(lows, capacity);
+        wraps = Arrays.copyOf(wraps, capacity);
+    }
+
+    @Override
+    void addValues(Vector values, int[] groups) {
+        long[] added = ((LongVector) values).values();
+        for (int row = 0; row < added.length; row++) {
+            int group = groups[row];
+            if (group >= 0) {
+                long sum = lows[group] + added[row];
+                if (((lows[group] ^ sum) & (added[row] ^ sum)) < 0) {
+                    wraps[group] += Long.signum(added[row]);
+                }
+                lows[group] = sum;
+            }
+        }
+    }
+
+    @Override
+    void mergeValues(List<Vector> values, int[] groups) {
+        addValues(values.get(0), groups);
+        long[] added = ((LongVector) values.get(1)).values();
+        for (int row = 0; row < added.length; row++) {
+            if (groups[row] >= 0) {
+                wraps[groups[row]] += added[row];
+            }
+        }
+    }
+
+    @Override
+    List<Vector> values(int groupCount) {
+        return List.of(bigints(lows, groupCount), bigints(wraps, groupCount));
+    }
+
+    @Override
+    Object resultOf(int group) {
+        if (call.type() == Type.BIGINT) {
+            if (wraps[group] != 0) {
+                throw Numerics.outOfRange(Type.BIGINT);
+            }
+            return lows[group];
+        }
+        BigDecimal sum = BigDecimal.valueOf(lows[group]);
+        if (wraps[group] != 0) {
+            sum = sum.add(new BigDecimal(BigInteger.valueOf(wraps[group]).shiftLeft(Long.SIZE)));
+        }
+        return call.kind() == AggregateCall.Kind.AVG ? Numerics.divide(sum, BigDecimal.valueOf(counts[group])) : sum;
+    }
+}

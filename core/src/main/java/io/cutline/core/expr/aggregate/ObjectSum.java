@@ -1,0 +1,32 @@
+package io.cutline.core.expr.aggregate;
+
+import io.cutline.core.data.Interval;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.value.Intervals;
+import io.cutline.core.expr.value.Numerics;
+import java.math.BigDecimal;
+
+/** {@code sum} and {@code avg} of numerics and intervals. */
+final class ObjectSum extends BoxedAccumulator {
+    ObjectSum(AggregateCall call) {
+        super(call);
+    }
+
+    @Override
+    Object combine(Object earlier, Object later) {
+        return earlier instanceof BigDecimal sum
+                ? sum.add((BigDecimal) later)
+                : Intervals.add((Interval) earlier, (Interval) later);
+    }
+
+    @Override
+    Object resultOf(int group) {
+        Object sum = super.resultOf(group);
+        if (call.kind() == AggregateCall.Kind.SUM) {
+            return sum;
+        }
+        return sum instanceof BigDecimal number
+                ? Numerics.divide(number, BigDecimal.valueOf(counts[group]))
+                : Intervals.divide((Interval) sum, (double) counts[group]);
+    }
+}

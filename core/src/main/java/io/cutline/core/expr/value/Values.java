@@ -1,0 +1,126 @@
+package io.cutline.core.expr.value;
+
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.Interval;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+
+/**
+ * The one order, equality and hash that sorting, grouping and joining share.
+ *
+ * <p>Text goes by code point. NaN equals itself and is the greatest double, and the two zeros are equal. Numerics are
+ * equal across scales. An interval's month counts as 30 days. Equal values hash alike, on every node.
+ */
+public final class Values {
+    private static final long NULL_HASH = 0x6A09E667F3BCC909L;
+
+    private Values() {}
+
+    /** Compares two values that are not NULL, in vectors of one storage. */
+    public static int compare(Vector left, int leftRow, Vector right, int rightRow) {
+        return switch (left) {
+            case LongVector longs -> Long.compare(longs.values()[leftRow], ((LongVector) right).values()[rightRow]);
+            case DoubleVector doubles ->
+                compareDoubles(doubles.values()[leftRow], ((DoubleVector) right).values()[rightRow]);
+            case ObjectVector objects -> compare(objects.values()[leftRow], ((ObjectVector) right).values()[rightRow]);
+        };
+    }
+
+    /** Compares two boxed values of one type, neither of them null. */
+    public static int compare(Object left, Object right) {
+        return switch (left) {
+            case String text -> compareText(text, (String) right);
+            case Long number -> number.compareTo((Long) right);
+            case Double number -> compareDoubles(number, (Double) right);
+            case BigDecimal number -> number.compareTo((BigDecimal) right);
+            case Boolean flag -> flag.compareTo((Boolean) right);
+            default -> span((Interval) left).compareTo(span((Interval) right));
+        };
+    }
+
+    public static int compareDoubles(double left, double right) {
+        // Adding zero turns -0.0 into 0.0.
+        return Double.compare(left + 0.0, right + 0.0);
+    }
+
+    /** A long that orders, and is equal, as the double does. */
+    public static long orderedBits(double value) {
+        long bits = Double.doubleToLongBits(value + 0.0);
+        return bits ^ ((bits >> 63) & Long.MAX_VALUE);
+    }
+
+    public static int compareText(String left, String right) {
+        int shared = Math.min(left.length(), right.length());
+        for (int i = 0; i < shared; i++) {
+            char a = left.charAt(i);
+            char b = right.charAt(i);
+            if (a != b) {
+                return codePointRank(a) - codePointRank(b);
+            }
+        }
+        return left.length() - right.length();
+    }
+
+    /** A surrogate is half of a code point above every char. */
+    private static int codePointRank(char c) {
+        return Character.isSurrogate(c) ? c + 0x10000 : c;
+    }
+
+    /** Equality as GROUP BY has it: NULL equals NULL. */
+    public static boolean equal(Vector left, int leftRow, Vector right, int rightRow) {
+        boolean leftNull = left.isNull(leftRow);
+        boolean rightNull = right.isNull(rightRow);
+        if (leftNull || rightNull) {
+            return leftNull == rightNull;
+        }
+        if (left instanceof ObjectVector objects && objects.values()[leftRow] instanceof String text) {
+            return text.equals(right.get(rightRow));
+        }
+        return compare(left, leftRow, right, rightRow) == 0;
+    }
+
+    /** An object whose {@code equals} and {@code hashCode} are those of the boxed value in SQL. Null stays null. */
+    public static Object key(Object value) {
+        return switch (value) {
+            case Double number -> number + 0.0;
+            case BigDecimal number -> number.stripTrailingZeros();
+            case Interval interval -> span(interval);
+            case null, default -> value;
+        };
+    }
+
+    /** A hash whose every bit is usable. */
+    public static long hash(Vector vector, int row) {
+        if (vector.isNull(row)) {
+            return NULL_HASH;
+        }
+        return mix(
+                switch (vector) {
+                    case LongVector longs -> longs.values()[row];
+                    case DoubleVector doubles -> orderedBits(doubles.values()[row]);
+                    case ObjectVector objects -> key(objects.values()[row]).hashCode();
+                });
+    }
+
+    /** Folds one more column into the hash of each row. */
+    public static void hashInto(Vector vector, long[] hashes) {
+        for (int row = 0; row < vector.size(); row++) {
+            hashes[row] = hashes[row] * 31 + hash(vector, row);
+        }
+    }
+
+    private static long mix(long value) {
+        long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
+        mixed = (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+        return mixed ^ (mixed >>> 32);
+    }
+
+    private static BigInteger span(Interval interval) {
+        return BigInteger.valueOf(interval.months() * 30L + interval.days())
+                .multiply(BigInteger.valueOf(86_400_000_000L))
+                .add(BigInteger.valueOf(interval.micros()));
+    }
+}
