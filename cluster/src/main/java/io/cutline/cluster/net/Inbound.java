@@ -1,0 +1,118 @@
+package io.cutline.cluster.net;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.WireIn;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The answering end of one connection. */
+final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+    private static final String SPLITTER = "splitter";
+    private static final int MAX_HELLO_BYTES = 4096;
+
+    private final String self;
+    private final Services services;
+    private final Map<Rpc.Lane, EventLoopGroup> threads;
+    private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
+    private volatile String peer;
+
+    Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
+        this.self = self;
+        this.services = services;
+        this.threads = threads;
+    }
+
+    void attachTo(Channel channel) {
+        channel.pipeline().addLast(SPLITTER, Frame.splitter(MAX_HELLO_BYTES)).addLast(this);
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        Channel channel = context.channel();
+        WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
+        switch (Frame.read(in)) {
+            case Frame.Hello hello when peer == null -> greet(channel, hello);
+            case Frame.Request request when peer != null -> dispatch(channel, request, in);
+            case Frame.Cancel(long id) ->
+                Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
+            case Frame.Ping ping -> ping.sendOn(channel);
+            default -> channel.close();
+        }
+    }
+
+    private void greet(Channel channel, Frame.Hello hello) {
+        if (hello.version() != Frame.WIRE_VERSION) {
+            refuse(
+                    channel,
+                    "it speaks version %d of the protocol, not %d".formatted(Frame.WIRE_VERSION, hello.version()));
+        } else if (!hello.to().orElse(self).equals(self)) {
+            refuse(channel, "node " + self + " is at its address");
+        } else {
+            peer = hello.from();
+            // The caller sends nothing until it is welcomed, so the channel can change threads in between.
+            channel.deregister()
+                    .addListener(_ -> threads.get(hello.lane())
+                            .register(channel)
+                            .addListener(_ -> {
+                                channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
+                                new Frame.Welcome().sendOn(channel);
+                            }));
+        }
+    }
+
+    private static void refuse(Channel channel, String reason) {
+        channel.writeAndFlush(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
+    }
+
+    private void dispatch(Channel channel, Frame.Request request, WireIn body) {
+        if (services.isForeign(request.cluster())) {
+            refuse(
+                    channel,
+                    "it belongs to another cluster, " + services.cluster().orElseThrow());
+            return;
+        }
+        services.find(request.rpc())
+                .ifPresentOrElse(
+                        service -> answer(channel, request.id(), service, body),
+                        () -> new Frame.NotServed(request.id()).sendOn(channel));
+    }
+
+    private <Q, R> void answer(Channel channel, long id, Services.Service<Q, R> service, WireIn body) {
+        CompletableFuture<R> answer =
+                service.start(peer, () -> service.rpc().request().read(body));
+        running.put(id, answer);
+        answer.thenApply(value ->
+                        new Frame.Reply(id).encode(out -> service.rpc().reply().write(out, value)))
+                .exceptionally(failure -> {
+                    CutlineException coded = service.forCaller(failure);
+                    return new Frame.Failure(id, coded.code(), String.valueOf(coded.getMessage())).encode();
+                })
+                .thenAccept(frame -> {
+                    running.remove(id);
+                    channel.writeAndFlush(frame);
+                });
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        running.values().forEach(call -> call.cancel(false));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
+        context.close();
+    }
+}

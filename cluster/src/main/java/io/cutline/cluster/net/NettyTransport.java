@@ -1,0 +1,188 @@
+package io.cutline.cluster.net;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.NoReply;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** The transport of a real node. It listens from the moment that it is made. */
+public final class NettyTransport implements Transport, AutoCloseable {
+    /** {@code node} is absent for a seed, whose name is not known yet. */
+    private record Route(Optional<String> node, String address, Rpc.Lane lane) {}
+
+    private final String self;
+    private final Services services = new Services();
+    private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
+    private final Map<String, String> addresses = new ConcurrentHashMap<>();
+    private final Map<Route, Outbound> connections = new ConcurrentHashMap<>();
+    private final AtomicLong lastCallId = new AtomicLong();
+    private final Channel listener;
+
+    public NettyTransport(String self, InetSocketAddress bind) throws IOException {
+        this.self = self;
+        int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
+        for (Rpc.Lane lane : Rpc.Lane.values()) {
+            int count = lane == Rpc.Lane.QUERY || lane == Rpc.Lane.WRITE ? busyLaneThreads : 1;
+            String name = "net-" + lane.name().toLowerCase(Locale.ROOT);
+            threads.put(
+                    lane,
+                    new MultiThreadIoEventLoopGroup(
+                            count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory()));
+        }
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads.get(Rpc.Lane.CONTROL))
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        new Inbound(self, services, threads).attachTo(channel);
+                    }
+                })
+                .bind(bind)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen on " + bind + ": " + bound.cause().getMessage(), bound.cause());
+        }
+        listener = bound.channel();
+    }
+
+    /** The port in use, which the system chose if the address had 0. */
+    public int port() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    /** Notes that a node is at {@code host:port}. */
+    public void learn(String node, String address) {
+        addresses.put(node, address);
+    }
+
+    /** From now on, nodes that have joined any other cluster are refused, and refuse this one. */
+    public void joinCluster(UUID cluster) {
+        services.joinCluster(cluster);
+    }
+
+    @Override
+    public String self() {
+        return self;
+    }
+
+    @Override
+    public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+        services.add(new Services.Service<>(rpc, handler));
+    }
+
+    @Override
+    public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+        if (node.equals(self)) {
+            return guarded(node, reply -> callSelf(rpc, request, timeout, reply));
+        }
+        String address = addresses.get(node);
+        if (address == null) {
+            return CompletableFuture.failedFuture(new NoReply(node, "its address is not known"));
+        }
+        return guarded(
+                node, reply -> send(new Route(Optional.of(node), address, rpc.lane()), rpc, request, timeout, reply));
+    }
+
+    /** As {@link #call}, to whichever node is at {@code host:port}. */
+    public <Q, R> CompletableFuture<R> callAddress(String address, Rpc<Q, R> rpc, Q request, Duration timeout) {
+        return guarded(
+                address, reply -> send(new Route(Optional.empty(), address, rpc.lane()), rpc, request, timeout, reply));
+    }
+
+    private static <R> CompletableFuture<R> guarded(String node, Consumer<CompletableFuture<R>> call) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        try {
+            call.accept(reply);
+        } catch (RejectedExecutionException e) {
+            reply.completeExceptionally(new NoReply(node, "this node is stopping"));
+        } catch (RuntimeException e) {
+            reply.completeExceptionally(CutlineException.of(e));
+        }
+        return reply;
+    }
+
+    private <Q, R> void send(Route route, Rpc<Q, R> rpc, Q request, Duration timeout, CompletableFuture<R> reply) {
+        long id = lastCallId.incrementAndGet();
+        ByteBuf frame = new Frame.Request(id, services.cluster(), rpc.name())
+                .encode(out -> rpc.request().write(out, request));
+        connections
+                .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)
+                .send(new Outbound.Call<>(id, frame, rpc.reply(), reply), timeout);
+    }
+
+    private Outbound connect(Route route) {
+        int colon = route.address().lastIndexOf(':');
+        InetSocketAddress address = InetSocketAddress.createUnresolved(
+                route.address().substring(0, colon),
+                Integer.parseInt(route.address().substring(colon + 1)));
+        Frame.Hello hello = new Frame.Hello(Frame.WIRE_VERSION, self, route.node(), route.lane());
+        Outbound connection = new Outbound(
+                route.node().orElse(route.address()), threads.get(route.lane()).next(), hello);
+        connection.connect(address);
+        return connection;
+    }
+
+    @SuppressWarnings("unchecked")
+    private <Q, R> void callSelf(Rpc<Q, R> rpc, Q request, Duration timeout, CompletableFuture<R> reply) {
+        Services.Service<Q, R> service = (Services.Service<Q, R>)
+                services.find(rpc.name()).orElseThrow(() -> new NoReply(self, "it is not ready"));
+        EventLoop thread = threads.get(rpc.lane()).next();
+        thread.execute(() -> {
+            Future<?> timer = thread.schedule(
+                    () -> reply.completeExceptionally(new NoReply(self, "timed out")),
+                    timeout.toNanos(),
+                    TimeUnit.NANOSECONDS);
+            CompletableFuture<R> answer = service.start(self, () -> request);
+            answer.whenComplete((value, failure) -> {
+                if (failure == null) {
+                    reply.complete(value);
+                } else {
+                    reply.completeExceptionally(service.forCaller(failure));
+                }
+            });
+            reply.whenComplete((_, _) -> {
+                timer.cancel(false);
+                answer.cancel(false);
+            });
+        });
+    }
+
+    @Override
+    public void close() {
+        threads.values().forEach(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        threads.values().forEach(group -> group.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS));
+    }
+}

@@ -1,0 +1,73 @@
+package io.cutline.simulation;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Delays, reorders and loses messages. It starts healthy: under a millisecond each way, and nothing lost. */
+public final class SimNetwork {
+    private record Link(String from, String to) {}
+
+    private final Simulation simulation;
+    private final Set<Link> blocked = new HashSet<>();
+    private final Map<String, Duration> slowNodes = new HashMap<>();
+    private double lossChance;
+    private double spikeChance;
+    private Duration meanSpike = Duration.ZERO;
+
+    SimNetwork(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    public void loseMessages(double chance) {
+        lossChance = chance;
+    }
+
+    /** Holds up this share of the messages by an exponential delay, so that others overtake them. */
+    public void delayMessages(double chance, Duration mean) {
+        spikeChance = chance;
+        meanSpike = mean;
+    }
+
+    /** Adds a delay to all that one node sends. */
+    public void slowDown(String node, Duration delay) {
+        slowNodes.put(node, delay);
+    }
+
+    /** Drops what {@code from} sends to {@code to}, and leaves the other direction alone. */
+    public void block(String from, String to) {
+        blocked.add(new Link(from, to));
+    }
+
+    public void isolate(String node, Collection<String> others) {
+        for (String other : others) {
+            block(node, other);
+            block(other, node);
+        }
+    }
+
+    /** Ends every fault. */
+    public void heal() {
+        blocked.clear();
+        slowNodes.clear();
+        lossChance = 0;
+        spikeChance = 0;
+    }
+
+    /** Runs {@code arrival} when a message sent now arrives, if it does. */
+    public void send(String from, String to, Runnable arrival) {
+        RandomGenerator random = simulation.random();
+        if (from.equals(to)) {
+            simulation.afterNanos(random.nextLong(50_000), arrival);
+        } else if (!blocked.contains(new Link(from, to)) && random.nextDouble() >= lossChance) {
+            long spike =
+                    random.nextDouble() < spikeChance ? (long) (random.nextExponential() * meanSpike.toNanos()) : 0;
+            long slowness = slowNodes.getOrDefault(from, Duration.ZERO).toNanos();
+            simulation.afterNanos(random.nextLong(100_000, 700_000) + spike + slowness, arrival);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.cutline.simulation;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+
+/** True time, which no node can read, and the events that are due. */
+public final class Simulation {
+    private record Event(long atNanos, long order, Runnable task) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
+    private final Map<String, SimNode> nodes = new HashMap<>();
+    private final RandomGenerator random;
+    private final SimNetwork network;
+    private long nowNanos;
+    private long scheduled;
+
+    public Simulation(long seed) {
+        random = new SplittableRandom(seed);
+        network = new SimNetwork(this);
+    }
+
+    public RandomGenerator random() {
+        return random;
+    }
+
+    public SimNetwork network() {
+        return network;
+    }
+
+    public long nowNanos() {
+        return nowNanos;
+    }
+
+    /** Starts a process, with a new clock. Any earlier process of that name crashes. */
+    public SimNode start(String name) {
+        SimNode node = new SimNode(this, name);
+        SimNode earlier = nodes.put(name, node);
+        if (earlier != null) {
+            earlier.crash();
+        }
+        return node;
+    }
+
+    /** The newest process of that name, if one was ever started. */
+    public Optional<SimNode> node(String name) {
+        return Optional.ofNullable(nodes.get(name));
+    }
+
+    /** Runs a task that belongs to no node, such as a client's or a fault. */
+    public void after(Duration delay, Runnable task) {
+        afterNanos(delay.toNanos(), task);
+    }
+
+    void afterNanos(long delayNanos, Runnable task) {
+        events.add(new Event(nowNanos + Math.max(delayNanos, 0), scheduled++, task));
+    }
+
+    public void run(Duration duration) {
+        runUntil(() -> false, duration);
+    }
+
+    /** Runs until the condition holds or the time is up, and says whether it holds. */
+    public boolean runUntil(BooleanSupplier condition, Duration limit) {
+        long endNanos = nowNanos + limit.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.peek().atNanos() > endNanos) {
+                nowNanos = endNanos;
+                return false;
+            }
+            Event next = events.remove();
+            nowNanos = next.atNanos();
+            next.task().run();
+        }
+        return true;
+    }
+}
