@@ -47,7 +47,6 @@ public sealed interface Plan {
         public enum Kind {
             INNER,
             LEFT,
-            RIGHT,
             FULL,
             /** Left rows that have a match. */
             SEMI,
@@ -80,6 +79,22 @@ public sealed interface Plan {
 
     /** ORDER BY, OFFSET and LIMIT, each optional. The last two are BIGINT and refer to no column; NULL means none. */
     record Sort(Plan input, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    /** As {@link Sort}, within each group of rows. NULLs group together, and the output is in no order. */
+    record GroupLimit(Plan input, List<Integer> groupBy, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    /** An input that might differ if it ran twice. It runs once, and every occurrence of its id gives the same rows. */
+    record Shared(int id, Plan input) implements Plan {
         @Override
         public List<Type> types() {
             return input.types();

@@ -1,0 +1,27 @@
+package io.cutline.join;
+
+/**
+ * The limits on one node's queries. An error names the setting that caused it.
+ *
+ * @param queryMemoryBytes {@code cutline.query_memory}: what one query may hold on this node
+ * @param nodeMemoryBytes {@code cutline.node_query_memory}: what all queries may hold on it
+ * @param maxRunning {@code cutline.max_running_queries}: how many it coordinates at once
+ * @param maxQueued {@code cutline.max_queued_queries}: how many more may wait
+ * @param pageBytes about how much a worker gathers before it replies
+ */
+public record JoinSettings(
+        long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
+
+    /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */
+    public static JoinSettings fromSystem() {
+        long heap = Runtime.getRuntime().maxMemory();
+        int cores = Runtime.getRuntime().availableProcessors();
+        return new JoinSettings(
+                Long.getLong("cutline.query_memory", heap / 10 * 3),
+                Long.getLong("cutline.node_query_memory", heap / 10 * 4),
+                Integer.getInteger("cutline.max_running_queries", Math.max(64, 8 * cores)),
+                Integer.getInteger("cutline.max_queued_queries", 2048),
+                cores,
+                Math.min(8 << 20, heap / 200));
+    }
+}
