@@ -1,0 +1,185 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.CorruptCopyException;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.lucene.index.CorruptIndexException;
+
+/** The copies of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
+public final class DataService implements LocalShards, Timelines, AutoCloseable {
+    private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
+    /** Spreads out the commits' fsyncs, which would otherwise delay the logs' own. */
+    private static final Duration PAUSE_BETWEEN_COMMITS = Duration.ofMillis(20);
+
+    private static final int MAX_QUEUED_REQUESTS = 10_000;
+
+    private final String self;
+    private final Catalog catalog;
+    private final RaftHost raftHost;
+    private final ShardStore store;
+    private final WriteAdmission admission;
+    private final InstantSource wallClock;
+    private final Map<UUID, GroupCopy> copies = new ConcurrentHashMap<>();
+    private final ThreadScheduler holds = new ThreadScheduler("holds");
+    private final ExecutorService requests = new ThreadPoolExecutor(
+            4,
+            4,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS),
+            Thread.ofPlatform().name("group-requests-", 0).daemon().factory());
+    private final ScheduledExecutorService checkpoints = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("checkpoints").daemon().factory());
+
+    public DataService(
+            Transport transport,
+            Catalog catalog,
+            RaftHost raftHost,
+            ShardStore store,
+            Path dataFolder,
+            InstantSource wallClock)
+            throws IOException {
+        this.self = transport.self();
+        this.catalog = catalog;
+        this.raftHost = raftHost;
+        this.store = store;
+        this.admission = new WriteAdmission(dataFolder);
+        this.wallClock = wallClock;
+        transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
+        transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
+        // Nodes that start together should not commit together.
+        long everyMillis = CHECKPOINT_EVERY.toMillis();
+        checkpoints.scheduleAtFixedRate(
+                () -> checkpoint(() -> LockSupport.parkNanos(PAUSE_BETWEEN_COMMITS.toNanos())),
+                everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2),
+                everyMillis,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Opens a copy, empty if the folder is. It serves until it is closed.
+     *
+     * @param onFailure told, perhaps more than once, that the copy must be closed. CorruptCopyException means rebuild it
+     * @throws CorruptCopyException if its files are damaged
+     */
+    public GroupCopy open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
+            throws IOException {
+        Consumer<Throwable> failed = cause -> onFailure.accept(asCopyFailure(cause));
+        IndexSettings settings = index.settings();
+        GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
+                shardFolder,
+                new ShardStore.Settings(
+                        index.uuid(), shard, settings.maxTermsCount(), Duration.ofMillis(settings.refreshMillis())),
+                failed::accept);
+        Timeline timeline = new Timeline(holds);
+        GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
+        try {
+            RaftCopy raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
+            GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, wallClock);
+            GroupCopy copy =
+                    new GroupCopy(machine, timeline, raft, leader, failed, closed -> copies.remove(group.id(), closed));
+            copies.put(group.id(), copy);
+            return copy;
+        } catch (IOException | RuntimeException e) {
+            machine.close();
+            throw e;
+        }
+    }
+
+    private static Throwable asCopyFailure(Throwable failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+            if (cause instanceof CorruptIndexException || cause instanceof CorruptCopyException) {
+                return new CorruptCopyException(cause.getMessage(), failure);
+            }
+        }
+        return failure;
+    }
+
+    /** Checkpoints every copy without pauses, so that the next start has little to replay. */
+    public void checkpointNow() {
+        CompletableFuture.runAsync(() -> checkpoint(() -> {}), checkpoints).join();
+    }
+
+    private void checkpoint(Runnable betweenShards) {
+        copies.values().forEach(copy -> copy.checkpoint(betweenShards));
+    }
+
+    @Override
+    public Optional<Shard> shard(UUID index, int epoch, int shard) {
+        for (IndexInfo known : catalog.state().indices().values()) {
+            if (known.uuid().equals(index) && known.epoch() == epoch) {
+                GroupInfo group = known.groupOf(shard);
+                GroupCopy copy = copies.get(group.id());
+                boolean placedHere =
+                        group.members().contains(self) || group.target().contains(self);
+                return copy != null && placedHere && copy.isReadable()
+                        ? Optional.of(copy.shard(shard))
+                        : Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+
+    @Override
+    public CompletableFuture<Optional<long[]>> committedAt(UUID group, long early, long late) {
+        GroupCopy copy = copies.get(group);
+        return copy == null ? CompletableFuture.completedFuture(Optional.empty()) : copy.committedAt(early, late);
+    }
+
+    private GroupCalls.Leading leading(UUID group) {
+        return Optional.ofNullable(copies.get(group))
+                .map(copy -> copy.raft().status())
+                .filter(status -> status.role() == RaftCopy.Role.LEADER)
+                .<GroupCalls.Leading>map(status -> new GroupCalls.Leading.Yes(status.term(), status.appliedIndex()))
+                .orElseGet(GroupCalls.Leading.No::new);
+    }
+
+    private CompletableFuture<GroupCalls.Reply> enqueue(GroupCalls.Request request) {
+        GroupCopy copy = copies.get(request.group());
+        if (copy == null) {
+            return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
+        }
+        try {
+            return CompletableFuture.supplyAsync(() -> copy.answer(request), requests)
+                    .thenCompose(reply -> reply);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.completedFuture(new GroupCalls.Reply.Refused(
+                    ErrorCode.OVERLOADED, "the shard's leader has too many requests queued"));
+        }
+    }
+
+    /** Close the copies first. */
+    @Override
+    public void close() {
+        checkpoints.shutdown();
+        requests.shutdown();
+        holds.close();
+    }
+}

@@ -1,0 +1,87 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.core.ErrorCode;
+import io.cutline.shard.Shard;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** This node's copy of one group: its shards, and its member of the Raft group that feeds them. */
+public final class GroupCopy implements AutoCloseable {
+    private final GroupMachine machine;
+    private final Timeline timeline;
+    private final RaftCopy raft;
+    private final GroupLeader leader;
+    private final Consumer<Throwable> onFailure;
+    private final Consumer<GroupCopy> onClose;
+
+    GroupCopy(
+            GroupMachine machine,
+            Timeline timeline,
+            RaftCopy raft,
+            GroupLeader leader,
+            Consumer<Throwable> onFailure,
+            Consumer<GroupCopy> onClose) {
+        this.machine = machine;
+        this.timeline = timeline;
+        this.raft = raft;
+        this.leader = leader;
+        this.onFailure = onFailure;
+        this.onClose = onClose;
+    }
+
+    public RaftCopy raft() {
+        return raft;
+    }
+
+    /** The number of documents in each shard, in order. */
+    public long[] documentCounts() {
+        return machine.files().shards().stream().mapToLong(Shard::count).toArray();
+    }
+
+    /** Reads the committed files against their checksums, and throws CorruptCopyException if one is damaged. */
+    public void verify() throws IOException {
+        machine.files().verify();
+    }
+
+    /** Makes all that is applied durable, so that the log before it can go. A failure fails the copy. */
+    void checkpoint(Runnable betweenShards) {
+        try {
+            machine.checkpoint(betweenShards);
+        } catch (IOException | RuntimeException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request) {
+        try {
+            return leader.answer(request);
+        } catch (IOException e) {
+            onFailure.accept(e);
+            throw ErrorCode.UNAVAILABLE.error("the leader's copy cannot be read: ", e.getMessage());
+        }
+    }
+
+    CompletableFuture<Optional<long[]>> committedAt(long early, long late) {
+        return timeline.committedAt(raft, early, late);
+    }
+
+    boolean isReadable() {
+        RaftCopy.Role role = raft.status().role();
+        return role == RaftCopy.Role.FOLLOWER || role == RaftCopy.Role.LEADER;
+    }
+
+    Shard shard(int number) {
+        return machine.files().shard(number);
+    }
+
+    /** Stops the copy and leaves its files. */
+    @Override
+    public void close() {
+        onClose.accept(this);
+        raft.close();
+        machine.close();
+    }
+}

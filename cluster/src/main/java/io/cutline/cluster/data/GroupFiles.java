@@ -1,0 +1,170 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.CheckedFile;
+import io.cutline.cluster.raft.CorruptCopyException;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Shard;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * A group's shards in one folder, with the checkpoint that says where in the log a replay must start.
+ *
+ * <p>The shards commit one after another while writes go on, so each may be ahead of the checkpoint, and never behind.
+ */
+final class GroupFiles implements AutoCloseable {
+    private static final String CHECKPOINT = "checkpoint";
+
+    /** The group's state after one entry. The numbers show up a shard whose files have gone missing. */
+    record Checkpoint(Machine.Position position, Mapping mapping, long[] seqNos) {}
+
+    interface Opener {
+        Shard open(Path folder, int shard) throws IOException;
+    }
+
+    private final Path folder;
+    private final int firstShard;
+    private final List<Shard> shards = new ArrayList<>();
+    private volatile Checkpoint checkpoint;
+    private boolean closed;
+
+    GroupFiles(Path folder, GroupInfo group, Opener opener) throws IOException {
+        this.folder = folder;
+        this.firstShard = group.firstShard();
+        try {
+            open(group, opener);
+        } catch (IOException | RuntimeException e) {
+            close();
+            if (e instanceof CorruptIndexException) {
+                throw new CorruptCopyException(e.getMessage(), e);
+            }
+            throw e;
+        }
+    }
+
+    private void open(GroupInfo group, Opener opener) throws IOException {
+        Files.createDirectories(folder);
+        long[] none = LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
+        checkpoint = CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class)
+                .orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none));
+        for (int i = 0; i < group.shardCount(); i++) {
+            Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
+            shards.add(opener.open(shardFolder, firstShard + i));
+            if (shards.get(i).maxSeqNo() < checkpoint.seqNos()[i]) {
+                throw new CorruptCopyException(shardFolder + " lacks writes that it had committed", null);
+            }
+        }
+    }
+
+    private String nameOf(int position) {
+        return "shard-" + (firstShard + position);
+    }
+
+    List<Shard> shards() {
+        return shards;
+    }
+
+    Shard shard(int number) {
+        return shards.get(number - firstShard);
+    }
+
+    long[] seqNos() {
+        return shards.stream().mapToLong(Shard::maxSeqNo).toArray();
+    }
+
+    Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    /** Commits every shard, then records that the log up to {@code reached} is no longer needed. */
+    void save(Checkpoint reached, Runnable betweenShards) throws IOException {
+        for (int i = 0; i < shards.size(); i++) {
+            if (reached.seqNos()[i] != checkpoint.seqNos()[i]) {
+                whileOpen(shards.get(i)::commit);
+                betweenShards.run();
+            }
+        }
+        whileOpen(() -> {
+            if (checkpoint.position().equals(Machine.Position.NONE)) {
+                // The first checkpoint must not outlive the folders that it speaks for.
+                IOUtils.fsync(folder, true);
+                IOUtils.fsync(folder.getParent(), true);
+            }
+            CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, reached);
+            checkpoint = reached;
+        });
+    }
+
+    void verify() throws IOException {
+        try {
+            for (Shard shard : shards) {
+                whileOpen(shard::verify);
+            }
+            whileOpen(() -> CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class));
+        } catch (CorruptIndexException e) {
+            throw new CorruptCopyException(e.getMessage(), e);
+        }
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private synchronized void whileOpen(Step step) throws IOException {
+        if (!closed) {
+            step.run();
+        }
+    }
+
+    /** Pins the last commits. The checkpoint is copied to {@code scratch}, since the next one replaces its file. */
+    synchronized Machine.Snapshot snapshot(Path scratch) throws IOException {
+        Pinned pinned = new Pinned(checkpoint.position(), new LinkedHashMap<>(), new ArrayList<>(), scratch);
+        try {
+            CheckedFile.write(scratch, Checkpoint.class, checkpoint);
+            pinned.files().put(CHECKPOINT, scratch);
+            for (int i = 0; i < shards.size(); i++) {
+                if (checkpoint.seqNos()[i] >= 0) {
+                    pinned.commits().add(shards.get(i).pinCommit());
+                    for (String file : pinned.commits().getLast().names()) {
+                        pinned.files()
+                                .put(
+                                        nameOf(i) + "/" + file,
+                                        folder.resolve(nameOf(i)).resolve(file));
+                    }
+                }
+            }
+            return pinned;
+        } catch (IOException | RuntimeException e) {
+            pinned.close();
+            throw e;
+        }
+    }
+
+    private record Pinned(
+            Machine.Position position, Map<String, Path> files, List<Shard.CommitFiles> commits, Path scratch)
+            implements Machine.Snapshot {
+        @Override
+        public void close() {
+            commits.forEach(Shard.CommitFiles::close);
+            IOUtils.deleteFilesIgnoringExceptions(scratch);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            shards.forEach(Shard::close);
+        }
+    }
+}

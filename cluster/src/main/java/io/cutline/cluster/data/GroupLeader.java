@@ -1,0 +1,123 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.data.GroupCalls.Operation;
+import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.data.GroupCalls.Request;
+import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.data.RecentOutcomes.Recall;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Codec;
+import io.cutline.shard.Shard;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** Answers writes and real-time reads while a copy leads its group. Every answer passes through the timeline's hold. */
+final class GroupLeader {
+    private final RaftCopy raft;
+    private final GroupMachine machine;
+    private final Timeline timeline;
+    private final WriteAdmission admission;
+    private final InstantSource wallClock;
+
+    /** Entries of {@code submittedTerm} that may be in the log and are not applied yet. A failed submit stays, as it may be. */
+    private final Map<UUID, CompletableFuture<Outcome>> submitted = new HashMap<>();
+
+    private long submittedTerm;
+
+    GroupLeader(
+            RaftCopy raft, GroupMachine machine, Timeline timeline, WriteAdmission admission, InstantSource wallClock) {
+        this.raft = raft;
+        this.machine = machine;
+        this.timeline = timeline;
+        this.admission = admission;
+        this.wallClock = wallClock;
+    }
+
+    /** May read from disk before it returns. */
+    CompletableFuture<Reply> answer(Request request) throws IOException {
+        RaftCopy.Status status = raft.status();
+        if (status.role() != RaftCopy.Role.LEADER || status.term() != request.term()) {
+            return CompletableFuture.completedFuture(new Reply.NotLeader());
+        }
+        return switch (request.operation()) {
+            case Operation.Apply apply -> write(request, apply);
+            case Operation.Get(int shard, String id) ->
+                reveal(
+                        request.term(),
+                        new Result.Found(machine.files().shard(shard).get(id)));
+            case Operation.Count _ ->
+                reveal(
+                        request.term(),
+                        new Result.Counted(machine.files().shards().stream()
+                                .mapToLong(Shard::count)
+                                .sum()));
+        };
+    }
+
+    /** The quorum is asked after the read, so the read saw nothing of a later leader's and missed nothing either. */
+    private CompletableFuture<Reply> reveal(long term, Result read) {
+        return timeline.reveal(machine.noteAfterRead())
+                .thenCombine(
+                        raft.confirmLeadership(term),
+                        (_, stillLeads) -> stillLeads
+                                ? new Reply.Done(read, raft.status().appliedIndex())
+                                : new Reply.NotLeader());
+    }
+
+    private synchronized CompletableFuture<Reply> write(Request request, Operation.Apply apply) {
+        if (request.term() < submittedTerm) {
+            return CompletableFuture.completedFuture(new Reply.NotLeader());
+        }
+        if (request.term() > submittedTerm) {
+            submittedTerm = request.term();
+            submitted.clear();
+        }
+        if (submitted.containsKey(apply.id())) {
+            return submitted.get(apply.id()).thenCompose(this::acknowledge);
+        }
+        return switch (machine.recent().recall(apply.id(), request.afterIndex())) {
+            // A later leader's write is for that leader to reveal.
+            case Recall.Applied(Outcome outcome)
+            when outcome.position().term() > request.term() -> CompletableFuture.completedFuture(new Reply.NotLeader());
+            case Recall.Applied(Outcome outcome) -> acknowledge(outcome);
+            case Recall.Forgotten _ ->
+                CompletableFuture.completedFuture(
+                        new Reply.Forgotten(raft.status().appliedIndex()));
+            case Recall.NotApplied _ -> submit(request.term(), apply);
+        };
+    }
+
+    private CompletableFuture<Reply> submit(long term, Operation.Apply apply) {
+        Optional<Mapping> mapping = Optional.of(apply.mapping()).filter(sent -> sent.isNewerThan(machine.mapping()));
+        byte[] entry = Codec.of(Entry.class).encode(new Entry(apply.id(), wallClock.millis(), mapping, apply.shards()));
+        int bytes = entry.length;
+        Optional<Reply.Refused> refusal = admission.admit(bytes);
+        if (refusal.isPresent()) {
+            return CompletableFuture.completedFuture(refusal.get());
+        }
+        CompletableFuture<Outcome> outcome = raft.submit(term, entry).thenApply(Outcome.class::cast);
+        UUID id = apply.id();
+        submitted.put(id, outcome);
+        outcome.whenComplete((_, _) -> admission.release(bytes));
+        // Off Raft's thread, which must not wait for this object while a submit holds it.
+        outcome.thenCompose(applied -> timeline.reveal(applied.note())).thenRun(() -> forget(id));
+        return outcome.thenCompose(this::acknowledge);
+    }
+
+    private synchronized void forget(UUID id) {
+        submitted.remove(id);
+    }
+
+    private CompletableFuture<Reply> acknowledge(Outcome outcome) {
+        return timeline.reveal(outcome.note())
+                .thenApply(_ -> new Reply.Done(
+                        new Result.Written(outcome.results()),
+                        outcome.position().index()));
+    }
+}

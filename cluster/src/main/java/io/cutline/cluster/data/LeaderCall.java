@@ -1,0 +1,166 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.data.GroupCalls.Reply;
+import io.cutline.cluster.data.Leaders.Leader;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Brings one operation to its group's leader, through any failover.
+ *
+ * <p>Sending a write again is safe. Each attempt names one term, a leader takes an id once in its term, and a later
+ * leader has applied all that earlier terms ever will, so it knows whether the write took effect.
+ */
+final class LeaderCall {
+    private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
+    private static final Duration MAX_RETRY_PAUSE = Duration.ofMillis(50);
+    /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
+    private static final Duration WATCH_EVERY = Duration.ofMillis(200);
+
+    /** What all calls from one node share. */
+    record Context(Transport transport, Scheduler scheduler, Catalog catalog, Leaders leaders) {}
+
+    private final Context context;
+    private final IndexInfo index;
+    private final GroupInfo group;
+    private final GroupCalls.Operation operation;
+    private final CompletableFuture<GroupCalls.Result> result = new CompletableFuture<>();
+    private final long deadlineNanos;
+    private Duration retryPause = Duration.ofMillis(2);
+    private String lastProblem = "it has no leader";
+
+    /** Present once an attempt has gone unanswered, and so may take effect: its {@code afterIndex}. */
+    private OptionalLong unansweredAfter = OptionalLong.empty();
+
+    private LeaderCall(Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
+        this.context = context;
+        this.index = index;
+        this.group = group;
+        this.operation = operation;
+        this.deadlineNanos = context.scheduler().nanoTime() + GIVE_UP_AFTER.toNanos();
+    }
+
+    /** Fails with a 4xx code only if nothing was applied. */
+    static CompletableFuture<GroupCalls.Result> start(
+            Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
+        LeaderCall call = new LeaderCall(context, index, group, operation);
+        context.scheduler().execute(call::attempt);
+        return call.result;
+    }
+
+    private void attempt() {
+        Optional<Leader> leader = context.leaders().of(group.id());
+        if (placement().isEmpty()) {
+            if (unansweredAfter.isEmpty()
+                    && context.catalog().state().index(index.name()).isEmpty()) {
+                result.completeExceptionally(ErrorCode.INDEX_NOT_FOUND.error("no such index [", index.name(), "]"));
+            } else {
+                giveUp("its index was deleted or replaced");
+            }
+        } else if (timeLeft().isNegative()) {
+            giveUp(lastProblem);
+        } else if (leader.isPresent()) {
+            send(leader.get());
+        } else {
+            retry(lastProblem);
+        }
+    }
+
+    private void send(Leader leader) {
+        long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
+        GroupCalls.Request request = new GroupCalls.Request(group.id(), leader.term(), afterIndex, operation);
+        CompletableFuture<Reply> call =
+                context.transport().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
+        watch(leader, call);
+        call.whenCompleteAsync(
+                (reply, failure) -> {
+                    if (failure == null) {
+                        onReply(leader, reply);
+                    } else {
+                        unansweredAfter = OptionalLong.of(afterIndex);
+                        context.leaders().doubt(group.id(), leader);
+                        retry(CutlineException.of(failure).getMessage());
+                    }
+                },
+                context.scheduler());
+    }
+
+    private void watch(Leader leader, CompletableFuture<Reply> call) {
+        Scheduler.Timer timer = context.scheduler().schedule(WATCH_EVERY, () -> {
+            if (context.leaders()
+                    .of(group.id())
+                    .filter(newest -> newest.term() > leader.term())
+                    .isPresent()) {
+                call.cancel(false);
+            } else {
+                placement().ifPresent(context.leaders()::poll);
+                watch(leader, call);
+            }
+        });
+        call.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private void onReply(Leader leader, Reply reply) {
+        switch (reply) {
+            case Reply.Done(GroupCalls.Result value, long appliedIndex) -> {
+                context.leaders().heard(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
+                result.complete(value);
+            }
+            case Reply.NotLeader _ -> {
+                context.leaders().doubt(group.id(), leader);
+                retry("it has no leader");
+            }
+            case Reply.Forgotten(long appliedIndex)
+            when unansweredAfter.isEmpty() -> send(new Leader(leader.node(), leader.term(), appliedIndex));
+            case Reply.Forgotten _ ->
+                giveUp("its leader changed, and the new one cannot tell whether the write was applied");
+            case Reply.Refused(ErrorCode code, String reason)
+            when unansweredAfter.isEmpty() -> result.completeExceptionally(code.error(reason));
+            // An earlier attempt may yet arrive, so the client must not hear "not applied".
+            case Reply.Refused refused -> retry(refused.reason());
+        }
+    }
+
+    private void retry(String problem) {
+        lastProblem = problem;
+        placement().ifPresent(context.leaders()::poll);
+        context.scheduler().schedule(retryPause, this::attempt);
+        retryPause = Collections.min(List.of(retryPause.multipliedBy(2), MAX_RETRY_PAUSE));
+    }
+
+    private void giveUp(String problem) {
+        result.completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                "the group of shards ",
+                group.firstShard(),
+                " to ",
+                group.firstShard() + group.shardCount() - 1,
+                " of index [",
+                index.name(),
+                "] is unavailable: ",
+                problem));
+    }
+
+    /** The group as the newest metadata has it, since its copies may move during the call. */
+    private Optional<GroupInfo> placement() {
+        return context.catalog().state().index(index.name()).stream()
+                .filter(now -> now.epoch() == index.epoch())
+                .flatMap(now -> now.groups().stream())
+                .filter(now -> now.id().equals(group.id()))
+                .findFirst();
+    }
+
+    private Duration timeLeft() {
+        return Duration.ofNanos(deadlineNanos - context.scheduler().nanoTime());
+    }
+}

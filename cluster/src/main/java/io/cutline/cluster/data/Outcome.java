@@ -1,0 +1,8 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.Machine;
+import io.cutline.shard.WriteResult;
+import java.util.List;
+
+/** What applying an entry gave: one result for each of its writes, in the entry's order. */
+record Outcome(Machine.Position position, Timeline.Note note, List<WriteResult> results) {}

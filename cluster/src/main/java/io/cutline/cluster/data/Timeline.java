@@ -1,0 +1,127 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * When one copy of a group committed each sequence number, and when it first gave that write away, by its own clock.
+ *
+ * <p>Both times err on the safe side: a commit is noted after it happened, and a reveal before the reply leaves. Waiting
+ * between the two, the hold, makes it likely that a cut's instant falls clear of both. Safety does not depend on the
+ * hold's length, since {@link #committedAt} refuses where it was too short.
+ */
+public final class Timeline {
+    private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long MAX_HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long KEEP_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** The group's numbers after one log entry. */
+    public static final class Note {
+        private final long[] seqNos;
+        private final long committedNanos;
+        private long revealedNanos = NEVER;
+        private Note previous;
+
+        private Note(long[] seqNos, long committedNanos, Note previous) {
+            this.seqNos = seqNos;
+            this.committedNanos = committedNanos;
+            this.previous = previous;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final Deque<Note> notes = new ArrayDeque<>();
+    private long holdNanos = MIN_HOLD_NANOS;
+    private long ledTerm = -1;
+    private long ledSinceNanos;
+
+    public Timeline(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    /** Notes each shard's newest number, before anything may reveal it. */
+    public synchronized Note committed(long[] seqNos) {
+        long now = scheduler.nanoTime();
+        notes.addLast(new Note(seqNos, now, notes.peekLast()));
+        // Of the old notes the last stays, as it says what was committed until the next.
+        while (now - notes.getFirst().committedNanos > KEEP_NANOS) {
+            Note oldest = notes.removeFirst();
+            if (now - notes.getFirst().committedNanos <= KEEP_NANOS) {
+                notes.addFirst(oldest);
+                break;
+            }
+        }
+        notes.getFirst().previous = null;
+        return notes.getLast();
+    }
+
+    public synchronized Note newest() {
+        return notes.getLast();
+    }
+
+    /** Completes when a reply may give away the writes up to this note. */
+    public CompletableFuture<Void> reveal(Note note) {
+        CompletableFuture<Void> revealed = new CompletableFuture<>();
+        scheduler.schedule(holdLeft(note), () -> {
+            markRevealed(note);
+            revealed.complete(null);
+        });
+        return revealed;
+    }
+
+    private synchronized Duration holdLeft(Note note) {
+        return Duration.ofNanos(
+                note.revealedNanos != NEVER ? 0 : note.committedNanos + holdNanos - scheduler.nanoTime());
+    }
+
+    /** A shard's writes are ordered, so giving one away gives away all before it. */
+    private synchronized void markRevealed(Note upTo) {
+        long now = scheduler.nanoTime();
+        for (Note note = upTo; note != null && note.revealedNanos == NEVER; note = note.previous) {
+            note.revealedNanos = now;
+        }
+    }
+
+    /**
+     * Numbers that hold for any real instant at which this node's clock read from {@code early} to {@code late}: every
+     * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
+     * if this copy cannot vouch for that.
+     */
+    public CompletableFuture<Optional<long[]>> committedAt(RaftCopy raft, long early, long late) {
+        RaftCopy.Status status = raft.status();
+        Optional<long[]> seqNos =
+                status.role() == RaftCopy.Role.LEADER ? lookBack(status.term(), early, late) : Optional.empty();
+        if (seqNos.isEmpty()) {
+            return CompletableFuture.completedFuture(seqNos);
+        }
+        return raft.confirmLeadership(status.term()).thenApply(stillLeads -> stillLeads ? seqNos : Optional.empty());
+    }
+
+    private synchronized Optional<long[]> lookBack(long term, long early, long late) {
+        long now = scheduler.nanoTime();
+        if (term != ledTerm) {
+            ledTerm = term;
+            ledSinceNanos = now;
+        }
+        // A wide bracket means a slow link to the assembler. Lengthen the hold at once, and shorten it slowly.
+        holdNanos = Math.clamp(Math.max(2 * (late - early), holdNanos * 9 / 10), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
+        if (early <= ledSinceNanos || late >= now) {
+            return Optional.empty();
+        }
+        for (Note note : notes.reversed()) {
+            if (note.committedNanos < early) {
+                return Optional.of(note.seqNos);
+            }
+            if (note.revealedNanos <= late) {
+                break;
+            }
+        }
+        return Optional.empty();
+    }
+}

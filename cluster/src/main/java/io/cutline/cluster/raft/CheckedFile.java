@@ -1,0 +1,64 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.wire.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.apache.lucene.util.IOUtils;
+
+/** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
+public final class CheckedFile {
+    private static final int FORMAT_VERSION = 1;
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private CheckedFile() {}
+
+    public static <T> void write(Path file, Class<T> type, T value) throws IOException {
+        byte[] body = Codec.of(type).encode(value);
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        Files.write(
+                draft,
+                ByteBuffer.allocate(HEADER_BYTES + body.length)
+                        .putInt(checksum(FORMAT_VERSION, body))
+                        .putInt(FORMAT_VERSION)
+                        .put(body)
+                        .array());
+        IOUtils.fsync(draft, false);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        IOUtils.fsync(file.getParent(), true);
+    }
+
+    /** Empty if there is no such file. Throws CorruptCopyException if it is damaged. */
+    public static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
+        if (Files.notExists(file)) {
+            return Optional.empty();
+        }
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+        if (bytes.remaining() < HEADER_BYTES) {
+            throw new CorruptCopyException(file + " is cut short", null);
+        }
+        int checksum = bytes.getInt();
+        int version = bytes.getInt();
+        byte[] body = new byte[bytes.remaining()];
+        bytes.get(body);
+        if (checksum != checksum(version, body)) {
+            throw new CorruptCopyException(file + " does not match its checksum", null);
+        }
+        if (version != FORMAT_VERSION) {
+            throw new IOException("%s has format %d, and this version of Cutline reads format %d"
+                    .formatted(file, version, FORMAT_VERSION));
+        }
+        return Optional.of(Codec.of(type).decode(body));
+    }
+
+    private static int checksum(int version, byte[] body) {
+        CRC32C crc = new CRC32C();
+        crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(version).array());
+        crc.update(body);
+        return (int) crc.getValue();
+    }
+}
