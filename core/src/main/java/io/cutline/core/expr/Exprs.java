@@ -141,8 +141,19 @@ public final class Exprs {
     /** Whether a NULL in any argument makes the result NULL. */
     public static boolean isStrict(Op op) {
         return switch (op) {
-            case AND, OR, NOT_DISTINCT, IS_NULL, IS_NOT_NULL, IN, CASE, COALESCE, GREATEST, LEAST, CONCAT, CONCAT_WS ->
-                false;
+            case AND,
+                    OR,
+                    NOT_DISTINCT,
+                    IS_NULL,
+                    IS_NOT_NULL,
+                    IN,
+                    CASE,
+                    COALESCE,
+                    NULLIF,
+                    GREATEST,
+                    LEAST,
+                    CONCAT,
+                    CONCAT_WS -> false;
             default -> true;
         };
     }

@@ -21,6 +21,7 @@ public enum Op {
     /** Pairs of a condition and its result, then the ELSE result. A result is evaluated only for the rows that take it. */
     CASE,
     COALESCE,
+    NULLIF,
     GREATEST,
     LEAST,
     /** To the type of the call. */

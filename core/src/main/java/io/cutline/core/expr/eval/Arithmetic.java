@@ -1,0 +1,78 @@
+package io.cutline.core.expr.eval;
+
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Doubles;
+import io.cutline.core.expr.value.Numerics;
+
+/** The five operators on integers and doubles. */
+record Arithmetic(Op op, Node left, Node right) implements Node {
+    static boolean handles(Expr.Call call) {
+        return (call.type().isInteger() || call.type() == Type.DOUBLE)
+                && call.arg(0).type() == call.type();
+    }
+
+    @Override
+    public Vector evaluate(Rows rows) {
+        Operands sides = Operands.evaluate(left, right, rows);
+        return sides.left() instanceof LongVector longs ? onIntegers(longs, sides) : onDoubles(sides);
+    }
+
+    private Vector onIntegers(LongVector longs, Operands sides) {
+        long[] a = longs.values();
+        long[] b = ((LongVector) sides.right()).values();
+        long[] result = new long[a.length];
+        try {
+            for (int row = 0; row < result.length; row++) {
+                if (!sides.isNull(row)) {
+                    result[row] = Numerics.checkRange(apply(a[row], b[row * sides.step()]), longs.type());
+                }
+            }
+        } catch (ArithmeticException _) {
+            throw Numerics.outOfRange(longs.type());
+        }
+        return new LongVector(longs.type(), result, sides.nulls());
+    }
+
+    private long apply(long a, long b) {
+        return switch (op) {
+            case ADD -> Math.addExact(a, b);
+            case SUBTRACT -> Math.subtractExact(a, b);
+            case MULTIPLY -> Math.multiplyExact(a, b);
+            case DIVIDE -> Math.divideExact(a, nonZero(b));
+            default -> a % nonZero(b);
+        };
+    }
+
+    private static long nonZero(long divisor) {
+        if (divisor == 0) {
+            throw Numerics.divisionByZero();
+        }
+        return divisor;
+    }
+
+    private Vector onDoubles(Operands sides) {
+        double[] a = ((DoubleVector) sides.left()).values();
+        double[] b = ((DoubleVector) sides.right()).values();
+        double[] result = new double[a.length];
+        for (int row = 0; row < result.length; row++) {
+            if (!sides.isNull(row)) {
+                result[row] = apply(a[row], b[row * sides.step()]);
+            }
+        }
+        return new DoubleVector(result, sides.nulls());
+    }
+
+    private double apply(double a, double b) {
+        return switch (op) {
+            case ADD -> Doubles.add(a, b);
+            case SUBTRACT -> Doubles.add(a, -b);
+            case MULTIPLY -> Doubles.multiply(a, b);
+            default -> Doubles.divide(a, b);
+        };
+    }
+}

@@ -1,0 +1,83 @@
+package io.cutline.core.expr.eval;
+
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Picks the node for each part of an expression. */
+final class Compiler {
+    private Compiler() {}
+
+    static List<Node> compile(List<Expr> exprs) {
+        List<Node> nodes = new ArrayList<>(exprs.size());
+        for (Expr expr : exprs) {
+            nodes.add(compile(expr));
+        }
+        return nodes;
+    }
+
+    static Node compile(Expr expr) {
+        return switch (expr) {
+            case Expr.Ref ref -> rows -> rows.column(ref.index());
+            case Expr.Literal literal -> new Constant(literal.single());
+            case Expr.Param param -> throw new IllegalArgumentException("unbound " + param);
+            case Expr.Call call -> compileCall(call);
+        };
+    }
+
+    private static Node compileCall(Expr.Call call) {
+        List<Node> args = compile(call.args());
+        return switch (call.op()) {
+            case AND, OR -> new Connective(call.op() == Op.OR, args);
+            case NOT -> new Comparison(Op.EQ, args.getFirst(), compile(Expr.FALSE));
+            case EQ, NE, LT, LE, GT, GE -> new Comparison(call.op(), args.get(0), args.get(1));
+            case IS_NULL, IS_NOT_NULL -> rows -> testNull(args.getFirst().evaluate(rows), call.op() == Op.IS_NULL);
+            case IN -> InList.of(args.getFirst(), args.subList(1, args.size()));
+            case CASE -> Choice.caseOf(call.type(), args);
+            case COALESCE -> Choice.coalesce(call.type(), args);
+            case CAST -> cast(call, args);
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+                Arithmetic.handles(call)
+                        ? new Arithmetic(call.op(), args.get(0), args.get(1))
+                        : RowFunction.of(call, args);
+            default -> RowFunction.of(call, args);
+        };
+    }
+
+    private static Vector testNull(Vector values, boolean wanted) {
+        long[] result = new long[values.size()];
+        for (int row = 0; row < result.length; row++) {
+            result[row] = values.isNull(row) == wanted ? 1 : 0;
+        }
+        return new LongVector(Type.BOOLEAN, result, null);
+    }
+
+    private static Node cast(Expr.Call call, List<Node> args) {
+        Type from = call.arg(0).type();
+        if (Exprs.widens(from, call.type())) {
+            return rows -> relabel((LongVector) args.getFirst().evaluate(rows), call.type());
+        }
+        if (from.isInteger() && call.type() == Type.DOUBLE) {
+            return rows -> toDoubles((LongVector) args.getFirst().evaluate(rows));
+        }
+        return RowFunction.of(call, args);
+    }
+
+    private static Vector relabel(LongVector longs, Type type) {
+        return new LongVector(type, longs.values(), longs.nulls());
+    }
+
+    private static Vector toDoubles(LongVector longs) {
+        double[] doubles = new double[longs.size()];
+        for (int row = 0; row < doubles.length; row++) {
+            doubles[row] = (double) longs.values()[row];
+        }
+        return new DoubleVector(doubles, longs.nulls());
+    }
+}

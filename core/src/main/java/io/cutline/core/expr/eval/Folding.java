@@ -1,0 +1,112 @@
+package io.cutline.core.expr.eval;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Simplifies an expression to one that gives the same value on every row where it gave one before.
+ *
+ * <p>A constant part that raises an error is left in place, to raise it only if a row gets there.
+ */
+public final class Folding {
+    private static final Batch ONE_ROW = new Batch(1, List.of());
+
+    private Folding() {}
+
+    public static Expr fold(Expr expr) {
+        return Exprs.rewrite(expr, Folding::foldRoot);
+    }
+
+    /** Simplifies only the outermost call. */
+    public static Expr foldRoot(Expr expr) {
+        if (!(expr instanceof Expr.Call call) || call.op() == Op.NOW) {
+            return expr;
+        }
+        if (call.args().stream().allMatch(Expr.Literal.class::isInstance)) {
+            return evaluate(call);
+        }
+        if (Exprs.isStrict(call.op()) && call.args().stream().anyMatch(Folding::isNull)) {
+            return new Expr.Literal(call.type(), null);
+        }
+        return switch (call.op()) {
+            case AND -> call.args().contains(Expr.FALSE) ? Expr.FALSE : Exprs.and(call.args());
+            case OR -> call.args().contains(Expr.TRUE) ? Expr.TRUE : Exprs.or(call.args());
+            case NOT -> negate(call.arg(0));
+            case CASE -> foldCase(call);
+            case EQ, NE, LT, LE, GT, GE -> Narrowing.comparison(call);
+            case IN -> isNull(call.arg(0)) ? new Expr.Literal(Type.BOOLEAN, null) : Narrowing.inList(call);
+            default -> call;
+        };
+    }
+
+    /** True only if the condition cannot be true when all these columns are NULL, as an outer join leaves them. */
+    public static boolean rejectsNulls(Expr condition, BitSet columns) {
+        return isNeverTrue(fold(Exprs.rewrite(
+                condition,
+                node -> node instanceof Expr.Ref ref && columns.get(ref.index())
+                        ? new Expr.Literal(ref.type(), null)
+                        : node)));
+    }
+
+    private static boolean isNeverTrue(Expr condition) {
+        return switch (condition) {
+            case Expr.Literal literal -> !literal.equals(Expr.TRUE);
+            case Expr.Call call when call.op() == Op.AND -> call.args().stream().anyMatch(Folding::isNeverTrue);
+            case Expr.Call call when call.op() == Op.OR -> call.args().stream().allMatch(Folding::isNeverTrue);
+            default -> false;
+        };
+    }
+
+    private static Expr evaluate(Expr.Call call) {
+        try {
+            return new Expr.Literal(Compiler.compile(call).evaluate(Rows.all(ONE_ROW)));
+        } catch (CutlineException _) {
+            return call;
+        }
+    }
+
+    private static boolean isNull(Expr expr) {
+        return expr instanceof Expr.Literal literal && literal.value() == null;
+    }
+
+    /** Every type's order is total, NaN included, so each comparison has an exact opposite. */
+    private static Expr negate(Expr condition) {
+        if (!(condition instanceof Expr.Call call)) {
+            return Exprs.not(condition);
+        }
+        Op opposite = switch (call.op()) {
+            case EQ -> Op.NE;
+            case NE -> Op.EQ;
+            case LT -> Op.GE;
+            case LE -> Op.GT;
+            case GT -> Op.LE;
+            case GE -> Op.LT;
+            case IS_NULL -> Op.IS_NOT_NULL;
+            case IS_NOT_NULL -> Op.IS_NULL;
+            default -> null;
+        };
+        if (opposite != null) {
+            return new Expr.Call(opposite, Type.BOOLEAN, call.args());
+        }
+        return call.op() == Op.NOT ? call.arg(0) : Exprs.not(call);
+    }
+
+    private static Expr foldCase(Expr.Call call) {
+        List<Expr> kept = new ArrayList<>();
+        int next = 0;
+        for (; next + 1 < call.args().size() && !call.arg(next).equals(Expr.TRUE); next += 2) {
+            if (!(call.arg(next) instanceof Expr.Literal)) {
+                kept.addAll(call.args().subList(next, next + 2));
+            }
+        }
+        kept.add(call.arg(Math.min(next + 1, call.args().size() - 1)));
+        return kept.size() == 1 ? kept.getFirst() : new Expr.Call(Op.CASE, call.type(), kept);
+    }
+}

@@ -1,0 +1,80 @@
+package io.cutline.core.expr.eval;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.eval.RowFunction.Body;
+import io.cutline.core.expr.value.Like;
+import io.cutline.core.expr.value.Strings;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Words;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** The functions on text. */
+final class TextFunctions {
+    private TextFunctions() {}
+
+    static Optional<Body> find(Expr.Call call) {
+        Body body = switch (call.op()) {
+            case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
+            case MATCH -> test(call, TextFunctions::hasAnyWordOf);
+            case LIKE_ESCAPE -> a -> Like.withBackslashes(a.text(0), a.text(1));
+            case APPEND -> a -> a.text(0) + a.text(1);
+            case CONCAT -> a -> join("", call, a, 0);
+            case CONCAT_WS -> a -> a.get(0) == null ? null : join(a.text(0), call, a, 1);
+            case LENGTH -> a -> Strings.length(a.text(0));
+            case OCTET_LENGTH -> a -> (long) a.text(0).getBytes(StandardCharsets.UTF_8).length;
+            case LOWER -> a -> Strings.lower(a.text(0));
+            case UPPER -> a -> Strings.upper(a.text(0));
+            case INITCAP -> a -> Strings.initcap(a.text(0));
+            case SUBSTR -> a -> Strings.substring(a.text(0), a.whole(1), a.count() > 2 ? a.whole(2) : 1L << 32);
+            case LEFT -> a -> Strings.left(a.text(0), a.whole(1));
+            case RIGHT -> a -> Strings.right(a.text(0), a.whole(1));
+            case STRPOS -> a -> Strings.position(a.text(0), a.text(1));
+            case STARTS_WITH -> a -> a.text(0).startsWith(a.text(1));
+            case REPLACE -> a -> Strings.replace(a.text(0), a.text(1), a.text(2));
+            case TRANSLATE -> a -> Strings.translate(a.text(0), a.text(1), a.text(2));
+            case SPLIT_PART -> a -> Strings.splitPart(a.text(0), a.text(1), a.whole(2));
+            case BTRIM, LTRIM, RTRIM ->
+                a -> Strings.trim(a.text(0), a.textOrSpace(1), call.op() != Op.RTRIM, call.op() != Op.LTRIM);
+            case LPAD, RPAD -> a -> Strings.pad(a.text(0), a.whole(1), a.textOrSpace(2), call.op() == Op.LPAD);
+            case REPEAT -> a -> Strings.repeat(a.text(0), a.whole(1));
+            case REVERSE -> a -> new StringBuilder(a.text(0)).reverse().toString();
+            case ASCII -> a -> a.text(0).isEmpty() ? 0L : a.text(0).codePointAt(0);
+            case CHR -> a -> Strings.character(a.whole(0));
+            case MD5 -> a -> Strings.md5(a.text(0));
+            default -> null;
+        };
+        return Optional.ofNullable(body);
+    }
+
+    /** Tests the first argument by the second, which is prepared only once if it is a literal. */
+    private static Body test(Expr.Call call, Function<String, Predicate<String>> prepare) {
+        if (call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String constant) {
+            Predicate<String> prepared = prepare.apply(constant);
+            return a -> prepared.test(a.text(0));
+        }
+        return a -> prepare.apply(a.text(1)).test(a.text(0));
+    }
+
+    private static Predicate<String> hasAnyWordOf(String words) {
+        Set<String> wanted = new HashSet<>(Words.split(words));
+        return text -> !Collections.disjoint(wanted, Words.split(text));
+    }
+
+    private static String join(String separator, Expr.Call call, Args a, int first) {
+        StringJoiner joined = new StringJoiner(separator);
+        for (int i = first; i < a.count(); i++) {
+            if (a.get(i) != null) {
+                joined.add(TextFormat.format(call.arg(i).type(), a.get(i)));
+            }
+        }
+        return joined.toString();
+    }
+}

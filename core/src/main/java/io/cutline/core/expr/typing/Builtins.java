@@ -1,0 +1,214 @@
+package io.cutline.core.expr.typing;
+
+import static io.cutline.core.data.Type.BIGINT;
+import static io.cutline.core.data.Type.BOOLEAN;
+import static io.cutline.core.data.Type.DATE;
+import static io.cutline.core.data.Type.DOUBLE;
+import static io.cutline.core.data.Type.INTEGER;
+import static io.cutline.core.data.Type.INTERVAL;
+import static io.cutline.core.data.Type.NUMERIC;
+import static io.cutline.core.data.Type.SMALLINT;
+import static io.cutline.core.data.Type.TEXT;
+import static io.cutline.core.data.Type.TIMESTAMP;
+import static io.cutline.core.data.Type.TIMESTAMPTZ;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall.Kind;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import java.util.List;
+import java.util.Locale;
+
+/** Every operator, function and aggregate whose arguments have fixed types. */
+final class Builtins {
+    /** Builds a call from arguments that already have their signature's types. */
+    interface Form {
+        Expr build(Type result, List<Expr> args);
+    }
+
+    static final Overloads<Form> OPERATORS = new Overloads<>("operator");
+    static final Overloads<Form> FUNCTIONS = new Overloads<>("function");
+    static final Overloads<Kind> AGGREGATES = new Overloads<>("function");
+
+    private static final List<Type> NUMBERS = List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, DOUBLE);
+
+    static {
+        comparisons();
+        arithmetic();
+        mathematics();
+        text();
+        timeOperators();
+        timeFunctions();
+        aggregates();
+    }
+
+    private Builtins() {}
+
+    private static void comparisons() {
+        for (Type type : Type.values()) {
+            if (type != Type.UNKNOWN) {
+                operator("=", Op.EQ, BOOLEAN, type, type);
+                operator("<> !=", Op.NE, BOOLEAN, type, type);
+                operator("<", Op.LT, BOOLEAN, type, type);
+                operator("<=", Op.LE, BOOLEAN, type, type);
+                operator(">", Op.GT, BOOLEAN, type, type);
+                operator(">=", Op.GE, BOOLEAN, type, type);
+            }
+        }
+    }
+
+    private static void arithmetic() {
+        for (Type type : NUMBERS) {
+            operator("+", Op.ADD, type, type, type);
+            operator("-", Op.SUBTRACT, type, type, type);
+            operator("*", Op.MULTIPLY, type, type, type);
+            operator("/", Op.DIVIDE, type, type, type);
+            operator("-", Op.NEGATE, type, type);
+            OPERATORS.add("+", (_, args) -> args.getFirst(), type, type);
+            function(Op.ABS, type, type);
+            if (type != DOUBLE) {
+                operator("%", Op.MODULO, type, type, type);
+                FUNCTIONS.add("mod", plain(Op.MODULO), type, type, type);
+            }
+            if (type.isInteger()) {
+                operator("&", Op.BIT_AND, type, type, type);
+                operator("|", Op.BIT_OR, type, type, type);
+            }
+        }
+    }
+
+    private static void mathematics() {
+        for (Type type : List.of(NUMERIC, DOUBLE)) {
+            for (Op op : List.of(Op.SIGN, Op.CEIL, Op.FLOOR, Op.ROUND, Op.TRUNC, Op.SQRT, Op.EXP, Op.LN, Op.LOG)) {
+                function(op, type, type);
+            }
+            FUNCTIONS.add("ceiling", plain(Op.CEIL), type, type);
+            FUNCTIONS.add("log10", plain(Op.LOG), type, type);
+            FUNCTIONS.add("power pow", plain(Op.POWER), type, type, type);
+            operator("^", Op.POWER, type, type, type);
+        }
+        for (Op op : List.of(Op.CBRT, Op.DEGREES, Op.RADIANS, Op.SIN, Op.COS, Op.TAN, Op.ASIN, Op.ACOS, Op.ATAN)) {
+            function(op, DOUBLE, DOUBLE);
+        }
+        function(Op.ATAN2, DOUBLE, DOUBLE, DOUBLE);
+        function(Op.PI, DOUBLE);
+        function(Op.ROUND, NUMERIC, NUMERIC, INTEGER);
+        function(Op.TRUNC, NUMERIC, NUMERIC, INTEGER);
+        function(Op.LOG, NUMERIC, NUMERIC, NUMERIC);
+        function(Op.DIV, NUMERIC, NUMERIC, NUMERIC);
+    }
+
+    private static void text() {
+        operator("||", Op.APPEND, TEXT, TEXT, TEXT);
+        operator("~~", Op.LIKE, BOOLEAN, TEXT, TEXT);
+        operator("~~*", Op.ILIKE, BOOLEAN, TEXT, TEXT);
+        for (Op op : List.of(Op.LOWER, Op.UPPER, Op.INITCAP, Op.REVERSE, Op.MD5, Op.BTRIM, Op.LTRIM, Op.RTRIM)) {
+            function(op, TEXT, TEXT);
+        }
+        List.of(Op.BTRIM, Op.LTRIM, Op.RTRIM, Op.LIKE_ESCAPE).forEach(op -> function(op, TEXT, TEXT, TEXT));
+        List.of(Op.LEFT, Op.RIGHT, Op.REPEAT, Op.LPAD, Op.RPAD).forEach(op -> function(op, TEXT, TEXT, INTEGER));
+        List.of(Op.LPAD, Op.RPAD).forEach(op -> function(op, TEXT, TEXT, INTEGER, TEXT));
+        List.of(Op.REPLACE, Op.TRANSLATE).forEach(op -> function(op, TEXT, TEXT, TEXT, TEXT));
+        List.of(Op.MATCH, Op.STARTS_WITH).forEach(op -> function(op, BOOLEAN, TEXT, TEXT));
+        List.of(Op.OCTET_LENGTH, Op.ASCII).forEach(op -> function(op, INTEGER, TEXT));
+        FUNCTIONS.add("length char_length character_length", plain(Op.LENGTH), INTEGER, TEXT);
+        FUNCTIONS.add("substr substring", plain(Op.SUBSTR), TEXT, TEXT, INTEGER);
+        FUNCTIONS.add("substr substring", plain(Op.SUBSTR), TEXT, TEXT, INTEGER, INTEGER);
+        FUNCTIONS.add("substring", refused("substring by regular expression"), TEXT, TEXT, TEXT);
+        FUNCTIONS.add("substring", refused("substring by regular expression"), TEXT, TEXT, TEXT, TEXT);
+        function(Op.STRPOS, INTEGER, TEXT, TEXT);
+        function(Op.SPLIT_PART, TEXT, TEXT, TEXT, INTEGER);
+        function(Op.CHR, TEXT, INTEGER);
+    }
+
+    private static void timeOperators() {
+        for (Type type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+            Type result = type == DATE ? TIMESTAMP : type;
+            OPERATORS.add("+", dateAsTimestamp(Op.ADD), result, type, INTERVAL);
+            OPERATORS.add("-", dateAsTimestamp(Op.SUBTRACT), result, type, INTERVAL);
+            if (type != INTERVAL) {
+                OPERATORS.add("+", swapped(dateAsTimestamp(Op.ADD)), result, INTERVAL, type);
+                operator("-", Op.SUBTRACT, type == DATE ? INTEGER : INTERVAL, type, type);
+            }
+        }
+        operator("+", Op.ADD, DATE, DATE, INTEGER);
+        OPERATORS.add("+", swapped(plain(Op.ADD)), DATE, INTEGER, DATE);
+        operator("-", Op.SUBTRACT, DATE, DATE, INTEGER);
+        operator("*", Op.MULTIPLY, INTERVAL, INTERVAL, DOUBLE);
+        OPERATORS.add("*", swapped(plain(Op.MULTIPLY)), INTERVAL, DOUBLE, INTERVAL);
+        operator("/", Op.DIVIDE, INTERVAL, INTERVAL, DOUBLE);
+        operator("-", Op.NEGATE, INTERVAL, INTERVAL);
+    }
+
+    private static void timeFunctions() {
+        for (Type type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+            function(Op.EXTRACT, NUMERIC, TEXT, type);
+            FUNCTIONS.add("date_part", dateAsTimestamp(Op.EXTRACT), DOUBLE, TEXT, type);
+            if (type != DATE) {
+                function(Op.DATE_TRUNC, type, TEXT, type);
+            }
+        }
+        Form now = (result, _) -> Coercion.convert(Exprs.call(Op.NOW, TIMESTAMPTZ), result);
+        FUNCTIONS.add("now current_timestamp transaction_timestamp", now, TIMESTAMPTZ);
+        FUNCTIONS.add("localtimestamp", now, TIMESTAMP);
+        FUNCTIONS.add("current_date", now, DATE);
+        function(Op.TO_TIMESTAMP, TIMESTAMPTZ, DOUBLE);
+        function(Op.MAKE_DATE, DATE, INTEGER, INTEGER, INTEGER);
+        FUNCTIONS.add("to_timestamp", refused("to_timestamp with a format"), TIMESTAMPTZ, TEXT, TEXT);
+        FUNCTIONS.add("date_trunc", refused("date_trunc with a time zone"), TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT);
+    }
+
+    private static void aggregates() {
+        for (Type type : List.of(SMALLINT, INTEGER, BIGINT, NUMERIC, DOUBLE, INTERVAL)) {
+            Type exact = type.isInteger() ? NUMERIC : type;
+            AGGREGATES.add("sum", Kind.SUM, type == SMALLINT || type == INTEGER ? BIGINT : exact, type);
+            AGGREGATES.add("avg", Kind.AVG, exact, type);
+        }
+        AGGREGATES.add("count", Kind.COUNT, BIGINT);
+        for (Type type : Type.values()) {
+            if (type != Type.UNKNOWN) {
+                AGGREGATES.add("count", Kind.COUNT, BIGINT, type);
+            }
+            if (type != Type.UNKNOWN && type != BOOLEAN) {
+                AGGREGATES.add("min", Kind.MIN, type, type);
+                AGGREGATES.add("max", Kind.MAX, type, type);
+            }
+        }
+        AGGREGATES.add("bool_and every", Kind.BOOL_AND, BOOLEAN, BOOLEAN);
+        AGGREGATES.add("bool_or", Kind.BOOL_OR, BOOLEAN, BOOLEAN);
+    }
+
+    private static void operator(String symbols, Op op, Type result, Type... params) {
+        OPERATORS.add(symbols, plain(op), result, params);
+    }
+
+    private static void function(Op op, Type result, Type... params) {
+        FUNCTIONS.add(op.name().toLowerCase(Locale.ROOT), plain(op), result, params);
+    }
+
+    private static Form plain(Op op) {
+        return (result, args) -> new Expr.Call(op, result, args);
+    }
+
+    private static Form swapped(Form form) {
+        return (result, args) -> form.build(result, args.reversed());
+    }
+
+    private static Form dateAsTimestamp(Op op) {
+        return (result, args) -> new Expr.Call(
+                op,
+                result,
+                args.stream()
+                        .map(arg -> arg.type() == DATE ? Coercion.convert(arg, TIMESTAMP) : arg)
+                        .toList());
+    }
+
+    /** A form that PostgreSQL has. Listing it keeps a call from being taken for another form. */
+    private static Form refused(String feature) {
+        return (_, _) -> {
+            throw ErrorCode.UNSUPPORTED.error(feature, " is not supported");
+        };
+    }
+}

@@ -1,0 +1,265 @@
+package io.cutline.core.expr.typing;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.eval.Folding;
+import io.cutline.core.expr.value.Casts;
+import io.cutline.core.expr.value.TextFormat;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Builds one statement's typed expressions, adding the casts that PostgreSQL would.
+ *
+ * <p>A string literal, a NULL and an undeclared parameter start as {@link Type#UNKNOWN}, and take a type from their
+ * first use. Whatever has no use that gives it one must pass through {@link #resolved}.
+ */
+public final class Typing {
+    /** An aggregate, with its arguments cast to the types that it takes. */
+    public record Aggregate(AggregateCall.Kind kind, Type type, List<Expr> args) {}
+
+    private final List<Type> params;
+
+    /** @param declaredParams the types that the client gave, with UNKNOWN for those to infer */
+    public Typing(List<Type> declaredParams) {
+        this.params = new ArrayList<>(declaredParams);
+    }
+
+    public static Expr string(String text) {
+        return new Expr.Literal(Type.UNKNOWN, text);
+    }
+
+    public static Expr nullLiteral() {
+        return new Expr.Literal(Type.UNKNOWN, null);
+    }
+
+    /** An integer, a bigint or a numeric: the first that holds it. The text may have a sign. */
+    public static Expr number(String text) {
+        BigDecimal value = (BigDecimal) TextFormat.parse(Type.NUMERIC, text);
+        int bits = value.unscaledValue().bitLength();
+        if (bits >= Long.SIZE || text.chars().anyMatch(c -> c == '.' || c == 'e' || c == 'E')) {
+            return new Expr.Literal(Type.NUMERIC, value);
+        }
+        return new Expr.Literal(bits < Integer.SIZE ? Type.INTEGER : Type.BIGINT, value.longValue());
+    }
+
+    public static Type type(String name) {
+        return Coercion.named(name);
+    }
+
+    public static boolean isAggregate(String name) {
+        return Builtins.AGGREGATES.has(name);
+    }
+
+    /** The parameter at this position, counted from 0. */
+    public Expr param(int index) {
+        while (params.size() <= index) {
+            params.add(Type.UNKNOWN);
+        }
+        return new Expr.Param(index, params.get(index));
+    }
+
+    /** The parameters' types, once the whole statement is bound. */
+    public List<Type> parameterTypes() {
+        int untyped = params.indexOf(Type.UNKNOWN);
+        if (untyped >= 0) {
+            throw ErrorCode.INDETERMINATE_TYPE.error("could not determine data type of parameter $", untyped + 1);
+        }
+        return List.copyOf(params);
+    }
+
+    /** An explicit cast. The modifiers are those of {@code numeric(p, s)} or {@code varchar(n)}. */
+    public Expr cast(Expr expr, String typeName, List<Integer> modifiers) {
+        return Coercion.constrain(coerce(expr, type(typeName)), typeName, modifiers);
+    }
+
+    /** Converts to a type that the context has chosen. */
+    public Expr coerce(Expr expr, Type type) {
+        if (expr instanceof Expr.Param param && param.type() == Type.UNKNOWN) {
+            if (params.get(param.index()) == Type.UNKNOWN) {
+                params.set(param.index(), type);
+            }
+            return Coercion.convert(param(param.index()), type);
+        }
+        return Coercion.convert(expr, type);
+    }
+
+    /** Takes what still has no type for text. */
+    public Expr resolved(Expr expr) {
+        return expr.type() == Type.UNKNOWN ? coerce(expr, Type.TEXT) : expr;
+    }
+
+    /** Requires a boolean. The context names the clause or operator in the error. */
+    public Expr condition(Expr expr, String context) {
+        if (!Casts.isImplicit(expr.type(), Type.BOOLEAN)) {
+            throw ErrorCode.DATATYPE_MISMATCH.error(
+                    "argument of ",
+                    context,
+                    " must be type boolean, not type ",
+                    expr.type().sqlName());
+        }
+        return coerce(expr, Type.BOOLEAN);
+    }
+
+    /** The type for the branches of a CASE, a UNION or the like. */
+    public Type commonType(List<Expr> exprs, String context) {
+        return findCommonType(exprs)
+                .orElseThrow(() -> ErrorCode.DATATYPE_MISMATCH.error(
+                        context,
+                        " types ",
+                        types(exprs).stream().distinct().map(Type::sqlName).collect(Collectors.joining(" and ")),
+                        " cannot be matched"));
+    }
+
+    private static Optional<Type> findCommonType(List<Expr> exprs) {
+        Optional<Type> common = Optional.of(Type.UNKNOWN);
+        for (Expr expr : exprs) {
+            common = common.flatMap(known -> Coercion.wider(known, expr.type()));
+        }
+        return common.map(type -> type == Type.UNKNOWN ? Type.TEXT : type);
+    }
+
+    public Expr prefix(String symbol, Expr operand) {
+        return build(Builtins.OPERATORS.choose(symbol, List.of(operand.type())), List.of(operand));
+    }
+
+    public Expr operator(String symbol, Expr left, Expr right) {
+        if (symbol.equals("||") && (isText(left) || isText(right))) {
+            return Exprs.call(Op.APPEND, Type.TEXT, coerce(left, Type.TEXT), coerce(right, Type.TEXT));
+        }
+        Expr call = build(chooseOperator(symbol, left, right), List.of(left, right));
+        return call instanceof Expr.Call built && built.op().isComparison() ? Folding.foldRoot(call) : call;
+    }
+
+    private static boolean isText(Expr expr) {
+        return Casts.isImplicit(expr.type(), Type.TEXT);
+    }
+
+    /** An operand with no type is first taken to have the other's. */
+    private static Signature<Builtins.Form> chooseOperator(String symbol, Expr left, Expr right) {
+        Type leftType = left.type() == Type.UNKNOWN ? right.type() : left.type();
+        Type rightType = right.type() == Type.UNKNOWN ? left.type() : right.type();
+        return Builtins.OPERATORS
+                .exact(symbol, List.of(leftType, rightType))
+                .orElseGet(() -> Builtins.OPERATORS.choose(symbol, List.of(left.type(), right.type())));
+    }
+
+    /** @param name in lower case; for {@code extract} the first argument is the field, as a string */
+    public Expr function(String name, List<Expr> args) {
+        return switch (name) {
+            case "coalesce", "greatest", "least" -> {
+                requireArgs(name, !args.isEmpty());
+                Op op = Op.valueOf(name.toUpperCase(Locale.ROOT));
+                Type type = commonType(args, op.name());
+                yield new Expr.Call(op, type, coerceAll(args, type));
+            }
+            case "nullif" -> {
+                requireArgs(name, args.size() == 2);
+                yield nullIf(args.get(0), args.get(1));
+            }
+            case "concat", "concat_ws" -> {
+                requireArgs(name, name.equals("concat") ? !args.isEmpty() : args.size() > 1 && isText(args.get(0)));
+                yield new Expr.Call(
+                        Op.valueOf(name.toUpperCase(Locale.ROOT)),
+                        Type.TEXT,
+                        args.stream().map(this::resolved).toList());
+            }
+            case "date", "text", "bool", "int2", "int4", "int8", "float8" -> {
+                requireArgs(name, args.size() == 1);
+                yield coerce(args.getFirst(), type(name));
+            }
+            default -> build(Builtins.FUNCTIONS.choose(name, types(args)), args);
+        };
+    }
+
+    private static void requireArgs(String name, boolean fitting) {
+        if (!fitting) {
+            throw ErrorCode.UNDEFINED_FUNCTION.error("function ", name, " does not take these arguments");
+        }
+    }
+
+    /** PostgreSQL compares integers of two sizes, and times of two types, uncast, so there the first keeps its type. */
+    private Expr nullIf(Expr value, Expr other) {
+        Type compared = chooseOperator("=", value, other).params().getFirst();
+        Expr call = new Expr.Call(Op.NULLIF, compared, coerceAll(List.of(value, other), compared));
+        boolean uncast = value.type() != Type.UNKNOWN && (compared.isInteger() || compared.isTimestamp());
+        return uncast ? coerce(call, value.type()) : call;
+    }
+
+    /** No arguments mean {@code count(*)}. */
+    public Aggregate aggregate(String name, List<Expr> args) {
+        Signature<AggregateCall.Kind> form = Builtins.AGGREGATES.choose(name, types(args));
+        return new Aggregate(form.meaning(), form.result(), coerceEach(args, form.params()));
+    }
+
+    /** Items that read no column share one type with the value if they can. The others are compared one by one. */
+    public Expr in(Expr value, List<Expr> list) {
+        List<Expr> constants = new ArrayList<>(List.of(value));
+        List<Expr> others = new ArrayList<>();
+        list.forEach(item -> (Exprs.anyMatch(item, Expr.Ref.class::isInstance) ? others : constants).add(item));
+        Optional<Type> type = constants.size() > 2 ? findCommonType(constants) : Optional.empty();
+        List<Expr> tests = new ArrayList<>();
+        type.ifPresent(common ->
+                tests.add(Folding.foldRoot(new Expr.Call(Op.IN, Type.BOOLEAN, coerceAll(constants, common)))));
+        (type.isPresent() ? others : list).forEach(item -> tests.add(operator("=", value, item)));
+        return Exprs.or(tests);
+    }
+
+    /** @param escape null when there is no ESCAPE clause */
+    public Expr like(Expr value, Expr pattern, Expr escape, boolean ignoreCase) {
+        Expr escaped = escape == null ? pattern : function("like_escape", List.of(pattern, escape));
+        return operator(ignoreCase ? "~~*" : "~~", value, escaped);
+    }
+
+    public Expr notDistinct(Expr left, Expr right) {
+        List<Type> types = chooseOperator("=", left, right).params();
+        return new Expr.Call(Op.NOT_DISTINCT, Type.BOOLEAN, coerceEach(List.of(left, right), types));
+    }
+
+    /** It gives a parameter no type, since in {@code $1 IS NULL OR x = $1} the later use must do that. */
+    public Expr isNull(Expr expr) {
+        return Exprs.call(Op.IS_NULL, Type.BOOLEAN, expr instanceof Expr.Param ? expr : resolved(expr));
+    }
+
+    /** @param otherwise null when there is no ELSE */
+    public Expr caseWhen(List<Expr> conditions, List<Expr> results, Expr otherwise) {
+        List<Expr> outcomes = new ArrayList<>(results);
+        outcomes.add(otherwise == null ? nullLiteral() : otherwise);
+        Type type = commonType(outcomes, "CASE");
+        List<Expr> args = new ArrayList<>();
+        for (int i = 0; i < conditions.size(); i++) {
+            args.add(condition(conditions.get(i), "CASE/WHEN"));
+            args.add(coerce(results.get(i), type));
+        }
+        args.add(coerce(outcomes.getLast(), type));
+        return new Expr.Call(Op.CASE, type, args);
+    }
+
+    private Expr build(Signature<Builtins.Form> form, List<Expr> args) {
+        return form.meaning().build(form.result(), coerceEach(args, form.params()));
+    }
+
+    private List<Expr> coerceAll(List<Expr> exprs, Type type) {
+        return coerceEach(exprs, Collections.nCopies(exprs.size(), type));
+    }
+
+    private List<Expr> coerceEach(List<Expr> exprs, List<Type> types) {
+        return IntStream.range(0, exprs.size())
+                .mapToObj(i -> coerce(exprs.get(i), types.get(i)))
+                .toList();
+    }
+
+    private static List<Type> types(List<Expr> exprs) {
+        return exprs.stream().map(Expr::type).toList();
+    }
+}

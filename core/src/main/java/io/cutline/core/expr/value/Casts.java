@@ -1,0 +1,55 @@
+package io.cutline.core.expr.value;
+
+import io.cutline.core.data.Type;
+import java.math.BigDecimal;
+
+/** Conversions between types. */
+public final class Casts {
+    private Casts() {}
+
+    public static boolean exists(Type from, Type to) {
+        return isImplicit(from, to)
+                || isImplicit(to, from)
+                || from == Type.TEXT
+                || to == Type.TEXT
+                || (from == Type.INTEGER && to == Type.BOOLEAN)
+                || (from == Type.BOOLEAN && to == Type.INTEGER);
+    }
+
+    /** Numbers and times convert, unasked, to the types of their kind that are declared after them. */
+    public static boolean isImplicit(Type from, Type to) {
+        boolean alike =
+                (from.isNumber() && to.isNumber()) || ((from == Type.DATE || from.isTimestamp()) && to.isTimestamp());
+        return from == to || from == Type.UNKNOWN || (alike && from.compareTo(to) < 0);
+    }
+
+    /** Converts a boxed value that is not null, by a cast that {@link #exists}. */
+    public static Object cast(Object value, Type from, Type to) {
+        if (value instanceof String text) {
+            return TextFormat.parse(to, text);
+        }
+        if (from == to) {
+            return value;
+        }
+        return switch (to) {
+            case TEXT -> from == Type.BOOLEAN ? value.toString() : TextFormat.format(from, value);
+            case BOOLEAN -> (Long) value != 0;
+            case SMALLINT, INTEGER, BIGINT -> toInteger(value, to);
+            case NUMERIC -> value instanceof Double number ? Numerics.of(number) : BigDecimal.valueOf((Long) value);
+            case DOUBLE ->
+                value instanceof BigDecimal number ? Numerics.toDouble(number) : ((Long) value).doubleValue();
+            case DATE -> Times.day((Long) value);
+            case TIMESTAMP, TIMESTAMPTZ -> from == Type.DATE ? Times.timestamp((Long) value, 0) : value;
+            case INTERVAL, UNKNOWN -> throw new IllegalArgumentException("no cast from " + from + " to " + to);
+        };
+    }
+
+    private static long toInteger(Object value, Type type) {
+        return switch (value) {
+            case Boolean flag -> flag ? 1 : 0;
+            case Double number -> Doubles.toInteger(number, type);
+            case BigDecimal number -> Numerics.toInteger(number, type);
+            default -> Numerics.checkRange((Long) value, type);
+        };
+    }
+}

@@ -1,0 +1,172 @@
+package io.cutline.core.expr.value;
+
+import io.cutline.core.ErrorCode;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Text functions. Positions count code points from 1, and under the C collation only ASCII letters have a case. */
+public final class Strings {
+    /** The most that functions may lengthen a value, or a batch of values, so that no call can fill the heap. */
+    public static final int MAX_GROWTH = 64 << 20;
+
+    private Strings() {}
+
+    public static void checkGrowth(long addedChars) {
+        if (addedChars > MAX_GROWTH) {
+            throw ErrorCode.TOO_LARGE.error("requested length too large");
+        }
+    }
+
+    public static long length(String text) {
+        return text.codePointCount(0, text.length());
+    }
+
+    public static String lower(String text) {
+        return shift(text, 'A', 'a');
+    }
+
+    public static String upper(String text) {
+        return shift(text, 'a', 'A');
+    }
+
+    private static String shift(String text, char fromA, char toA) {
+        char[] chars = text.toCharArray();
+        for (int i = 0; i < chars.length; i++) {
+            if (chars[i] >= fromA && chars[i] < fromA + 26) {
+                chars[i] = (char) (chars[i] - fromA + toA);
+            }
+        }
+        return new String(chars);
+    }
+
+    public static String initcap(String text) {
+        char[] chars = lower(text).toCharArray();
+        boolean inWord = false;
+        for (int i = 0; i < chars.length; i++) {
+            boolean letter = chars[i] >= 'a' && chars[i] <= 'z';
+            if (letter && !inWord) {
+                chars[i] = Character.toUpperCase(chars[i]);
+            }
+            inWord = letter || (chars[i] >= '0' && chars[i] <= '9');
+        }
+        return new String(chars);
+    }
+
+    public static String substring(String text, long start, long count) {
+        if (count < 0) {
+            throw ErrorCode.INVALID_SUBSTRING.error("negative substring length not allowed");
+        }
+        return slice(text, start - 1, start - 1 + count);
+    }
+
+    /** The code points from one offset up to another, as far as there are any. */
+    public static String slice(String text, long from, long to) {
+        int length = (int) length(text);
+        int first = Math.clamp(from, 0, length);
+        int begin = text.offsetByCodePoints(0, first);
+        return text.substring(begin, text.offsetByCodePoints(begin, Math.clamp(to, first, length) - first));
+    }
+
+    public static String left(String text, long count) {
+        return slice(text, 0, count < 0 ? length(text) + count : count);
+    }
+
+    public static String right(String text, long count) {
+        return slice(text, count < 0 ? -count : length(text) - count, Integer.MAX_VALUE);
+    }
+
+    public static long position(String text, String part) {
+        int index = text.indexOf(part);
+        return index < 0 ? 0 : text.codePointCount(0, index) + 1;
+    }
+
+    public static String trim(String text, String characters, boolean leading, boolean trailing) {
+        int begin = 0;
+        int end = text.length();
+        while (leading && begin < end && characters.indexOf(text.codePointAt(begin)) >= 0) {
+            begin = text.offsetByCodePoints(begin, 1);
+        }
+        while (trailing && begin < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+            end = text.offsetByCodePoints(end, -1);
+        }
+        return text.substring(begin, end);
+    }
+
+    public static String pad(String text, long length, String fill, boolean leading) {
+        long missing = length - length(text);
+        if (missing <= 0 || fill.isEmpty()) {
+            return slice(text, 0, length);
+        }
+        String padding = slice(repeat(fill, missing / length(fill) + 1), 0, missing);
+        return leading ? padding + text : text + padding;
+    }
+
+    public static String repeat(String text, long times) {
+        checkGrowth(text.length() * (times - 1));
+        return text.repeat((int) Math.max(times, 0));
+    }
+
+    public static String replace(String text, String from, String to) {
+        if (from.isEmpty()) {
+            return text;
+        }
+        List<String> parts = split(text, from);
+        checkGrowth((parts.size() - 1L) * (to.length() - from.length()));
+        return String.join(to, parts);
+    }
+
+    public static String translate(String text, String from, String to) {
+        StringBuilder result = new StringBuilder(text.length());
+        text.codePoints().mapToObj(Character::toString).forEach(character -> {
+            long position = position(from, character);
+            result.append(position == 0 ? character : slice(to, position - 1, position));
+        });
+        return result.toString();
+    }
+
+    /** A negative field counts from the end. */
+    public static String splitPart(String text, String separator, long field) {
+        if (field == 0) {
+            throw ErrorCode.BAD_REQUEST.error("field position must not be zero");
+        }
+        List<String> parts = separator.isEmpty() ? List.of(text) : split(text, separator);
+        long index = field > 0 ? field - 1 : parts.size() + field;
+        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+    }
+
+    private static List<String> split(String text, String separator) {
+        List<String> parts = new ArrayList<>();
+        int begin = 0;
+        for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, begin)) {
+            parts.add(text.substring(begin, end));
+            begin = end + separator.length();
+        }
+        parts.add(text.substring(begin));
+        return parts;
+    }
+
+    public static String character(long codePoint) {
+        if (codePoint < 0) {
+            throw ErrorCode.BAD_REQUEST.error("character number must be positive");
+        }
+        if (codePoint == 0
+                || codePoint > Character.MAX_CODE_POINT
+                || Character.getType((int) codePoint) == Character.SURROGATE) {
+            throw ErrorCode.TOO_LARGE.error("requested character not valid for encoding: ", codePoint);
+        }
+        return Character.toString((int) codePoint);
+    }
+
+    public static String md5(String text) {
+        try {
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

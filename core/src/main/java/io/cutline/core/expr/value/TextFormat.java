@@ -1,0 +1,124 @@
+package io.cutline.core.expr.value;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Interval;
+import io.cutline.core.data.Type;
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** PostgreSQL's text for each type, as the wire protocol, literals and casts use it. */
+public final class TextFormat {
+    private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
+    private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
+    private static final Pattern NOT_FINITE = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
+    private static final String SPACE = " \t\n\r\f\u000B";
+    /** Longer than any numeric. Reading digits takes quadratic time, so their count must be bounded first. */
+    private static final int MAX_NUMERIC_LENGTH = 150_000;
+
+    private TextFormat() {}
+
+    /** The text of a boxed value that is not null. */
+    public static String format(Type type, Object value) {
+        return switch (type) {
+            case BOOLEAN -> (Boolean) value ? "t" : "f";
+            case SMALLINT, INTEGER, BIGINT, TEXT, UNKNOWN -> value.toString();
+            case NUMERIC -> ((BigDecimal) value).toPlainString();
+            case DOUBLE -> formatDouble((Double) value);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.format(type, (Long) value);
+            case INTERVAL -> IntervalText.format((Interval) value);
+        };
+    }
+
+    /** The boxed value, or the error that PostgreSQL gives. */
+    public static Object parse(Type type, String text) {
+        String bare = Strings.trim(text, SPACE, true, true);
+        return switch (type) {
+            case TEXT, UNKNOWN -> text;
+            case BOOLEAN -> parseBoolean(bare);
+            case SMALLINT, INTEGER, BIGINT -> parseInteger(type, bare);
+            case NUMERIC -> parseNumeric(bare);
+            case DOUBLE -> parseDouble(bare);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, bare);
+            case INTERVAL -> IntervalText.parse(bare);
+        };
+    }
+
+    /** The shortest digits that read back as the same double. */
+    private static String formatDouble(double value) {
+        if (!Double.isFinite(value)) {
+            return Double.toString(value);
+        }
+        String sign = Math.copySign(1, value) < 0 ? "-" : "";
+        BigDecimal shortest = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
+        int exponent = shortest.precision() - shortest.scale() - 1;
+        if (exponent >= -4 && exponent < 15) {
+            return sign + shortest.toPlainString();
+        }
+        return sign
+                + shortest.scaleByPowerOfTen(-exponent).toPlainString()
+                + (exponent < 0 ? "e-" : "e+")
+                + (Math.abs(exponent) < 10 ? "0" : "")
+                + Math.abs(exponent);
+    }
+
+    private static boolean parseBoolean(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+            default -> throw invalid(Type.BOOLEAN, text);
+        };
+    }
+
+    private static long parseInteger(Type type, String text) {
+        if (!INTEGER.matcher(text).matches()) {
+            throw invalid(type, text);
+        }
+        try {
+            return Numerics.checkRange(Long.parseLong(text), type);
+        } catch (NumberFormatException _) {
+            throw Numerics.outOfRange(type);
+        }
+    }
+
+    private static BigDecimal parseNumeric(String text) {
+        if (NOT_FINITE.matcher(text).matches()) {
+            return Numerics.of(parseDouble(text));
+        }
+        if (!DECIMAL.matcher(text).matches()) {
+            throw invalid(Type.NUMERIC, text);
+        }
+        if (text.length() > MAX_NUMERIC_LENGTH) {
+            throw Numerics.overflow();
+        }
+        try {
+            return Numerics.of(new BigDecimal(text));
+        } catch (NumberFormatException _) {
+            throw Numerics.overflow();
+        }
+    }
+
+    private static double parseDouble(String text) {
+        if (NOT_FINITE.matcher(text).matches()) {
+            if (text.toLowerCase(Locale.ROOT).endsWith("nan")) {
+                return Double.NaN;
+            }
+            return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+        }
+        Matcher decimal = DECIMAL.matcher(text);
+        if (!decimal.matches()) {
+            throw invalid(Type.DOUBLE, text);
+        }
+        double value = Double.parseDouble(text);
+        if (Double.isInfinite(value) || (value == 0 && decimal.group(1).chars().anyMatch(c -> c > '0'))) {
+            throw Numerics.outOfRange(Type.DOUBLE);
+        }
+        return value;
+    }
+
+    private static CutlineException invalid(Type type, String text) {
+        return ErrorCode.INVALID_TEXT.error("invalid input syntax for type ", type.sqlName(), ": \"", text, "\"");
+    }
+}
