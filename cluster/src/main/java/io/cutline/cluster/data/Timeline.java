@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Timeline {
     private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
-    private static final long MAX_HOLD_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long MAX_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long KEEP_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -109,17 +109,18 @@ public final class Timeline {
             ledTerm = term;
             ledSinceNanos = now;
         }
-        // A wide bracket means a slow link to the assembler. Lengthen the hold at once, and shorten it slowly.
-        holdNanos = Math.clamp(Math.max(2 * (late - early), holdNanos * 9 / 10), MIN_HOLD_NANOS, MAX_HOLD_NANOS);
         if (early <= ledSinceNanos || late >= now) {
             return Optional.empty();
         }
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
+                holdNanos = Math.clamp(2 * (late - early), Math.max(MIN_HOLD_NANOS, holdNanos * 3 / 4), holdNanos);
                 return Optional.of(note.seqNos);
             }
             if (note.revealedNanos <= late) {
-                break;
+                // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.
+                holdNanos = Math.clamp(2 * (late - early), holdNanos, Math.min(2 * holdNanos, MAX_HOLD_NANOS));
+                return Optional.empty();
             }
         }
         return Optional.empty();

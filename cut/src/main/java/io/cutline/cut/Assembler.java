@@ -1,0 +1,187 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.state.Bulletin;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * Assembles and publishes cuts for one term of the metadata's leader. Runs only on the scheduler's thread.
+ *
+ * <p>Rounds overlap, so a slow node makes cuts older and not fewer. Instants only rise: a new assembler starts after
+ * every earlier cut was logged, and a deposed one can log no more.
+ */
+final class Assembler {
+    /** Clocks are probed at each tick, and a round starts at every second one. */
+    static final Duration TICK = Duration.ofMillis(50);
+
+    /** Time for several probes after the instant, and for healthy followers to apply what the cut will hold. */
+    private static final long ASK_AFTER_NANOS = Duration.ofMillis(200).toNanos();
+
+    private static final Duration ROUND_LIMIT = Duration.ofSeconds(4);
+
+    /**
+     * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
+     * read a cut without an index cannot go back to an older cut with it, so leaving one out has a price too.
+     */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final long REPORT_SILENCE_AFTER_NANOS =
+            Duration.ofMillis(500).toNanos();
+
+    private final long term;
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Bulletin bulletin;
+    private final Map<String, ClockSamples> clocks = new HashMap<>();
+    private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
+    private final Deque<Round> rounds = new ArrayDeque<>();
+    private Ledger ledger;
+    private long publishedInstant;
+    private long ticks;
+    private boolean posting;
+
+    Assembler(long term, Transport transport, Scheduler scheduler, Catalog catalog, Bulletin bulletin) {
+        this.term = term;
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.bulletin = bulletin;
+        this.ledger = Ledger.read(bulletin.current());
+        this.publishedInstant = scheduler.nanoTime();
+    }
+
+    long term() {
+        return term;
+    }
+
+    void tick() {
+        ClusterState state = catalog.state();
+        long now = scheduler.nanoTime();
+        rounds.removeIf(round -> now - round.instant() > ROUND_LIMIT.toNanos());
+        if (ticks++ % 2 == 0) {
+            rounds.addLast(new Round(now));
+        }
+        clocks.keySet().retainAll(state.nodes().keySet());
+        CutCalls.Probe probe = new CutCalls.Probe(silentGroups(state, now));
+        for (String node : state.nodes().keySet()) {
+            ClockSamples clock = clocks.computeIfAbsent(node, _ -> new ClockSamples());
+            probe(node, clock, probe);
+            for (Round round : rounds) {
+                if (now - round.instant() >= ASK_AFTER_NANOS && !round.asked().contains(node)) {
+                    clock.bracket(round.instant()).ifPresent(bracket -> ask(node, round, bracket));
+                }
+            }
+        }
+        publishNewest();
+    }
+
+    private Map<UUID, Long> silentGroups(ClusterState state, long now) {
+        List<UUID> groups = openIndices(state).stream()
+                .flatMap(index -> index.groups().stream())
+                .map(GroupInfo::id)
+                .toList();
+        groupHeardNanos.keySet().retainAll(new HashSet<>(groups));
+        Map<UUID, Long> silent = new LinkedHashMap<>();
+        for (UUID group : groups) {
+            long silence = now - heardNanos(group);
+            if (silence > REPORT_SILENCE_AFTER_NANOS) {
+                silent.put(group, Duration.ofNanos(silence).toMillis());
+            }
+        }
+        return silent;
+    }
+
+    /** A group not yet heard gets half the patience, as the last assembler's failure may have used up the rest. */
+    private long heardNanos(UUID group) {
+        return groupHeardNanos.computeIfAbsent(group, _ -> scheduler.nanoTime() - PATIENCE_NANOS / 2);
+    }
+
+    private void probe(String node, ClockSamples clock, CutCalls.Probe probe) {
+        long sent = scheduler.nanoTime();
+        transport.call(node, CutCalls.PROBE, probe, ROUND_LIMIT).thenAccept(reading -> {
+            long received = scheduler.nanoTime();
+            scheduler.execute(() -> clock.add(sent, received, reading));
+        });
+    }
+
+    private void ask(String node, Round round, CutCalls.Bracket bracket) {
+        round.asked().add(node);
+        transport
+                .call(node, CutCalls.ASK, bracket, ROUND_LIMIT)
+                .thenAcceptAsync(
+                        answers -> {
+                            round.add(answers);
+                            answers.groups()
+                                    .keySet()
+                                    .forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
+                            publishNewest();
+                        },
+                        scheduler);
+    }
+
+    private void publishNewest() {
+        if (posting) {
+            return;
+        }
+        ClusterState state = catalog.state();
+        List<IndexInfo> indices = openIndices(state);
+        List<IndexInfo> awaited =
+                indices.stream().filter(this::isWorthWaitingFor).toList();
+        rounds.reversed().stream()
+                .filter(round -> round.instant() > publishedInstant)
+                .filter(round -> awaited.stream().allMatch(round::isComplete)
+                        && indices.stream().anyMatch(round::isComplete))
+                .findFirst()
+                .ifPresent(round -> publish(round, state));
+    }
+
+    private boolean isWorthWaitingFor(IndexInfo index) {
+        return index.groups().stream()
+                .allMatch(group -> scheduler.nanoTime() - heardNanos(group.id()) < PATIENCE_NANOS);
+    }
+
+    private void publish(Round round, ClusterState state) {
+        Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
+        openIndices(state).stream()
+                .filter(round::isComplete)
+                .forEach(index -> answers.put(index.uuid(), round.numbers(index)));
+        Cut cut = ledger.next(answers);
+        // Even a post that fails may take effect, so its id and numbers are spent.
+        ledger = ledger.with(cut, state);
+        publishedInstant = round.instant();
+        posting = true;
+        bulletin.post(term, ledger.toBytes())
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            posting = false;
+                            if (failure == null) {
+                                spread(cut, round.instant());
+                            }
+                        },
+                        scheduler);
+    }
+
+    private void spread(Cut cut, long instant) {
+        clocks.forEach((node, clock) -> clock.lastBefore(instant)
+                .ifPresent(before ->
+                        transport.call(node, CutCalls.PUBLISH, new CutCalls.Publication(cut, before), ROUND_LIMIT)));
+    }
+
+    private static List<IndexInfo> openIndices(ClusterState state) {
+        return state.indices().values().stream().filter(IndexInfo::open).toList();
+    }
+}

@@ -1,0 +1,74 @@
+package io.cutline.cut;
+
+import io.cutline.cut.CutCalls.Bracket;
+import io.cutline.cut.CutCalls.Reading;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * Recent probes of one node's clock, from which the assembler bounds what that clock read at an instant of its own.
+ *
+ * <p>The bounds hold if, between the probes on either side of the instant, the two clocks do not part by more than the
+ * allowed drift and then come together again. A stall or a jump alone moves them only one way, so it is covered.
+ */
+final class ClockSamples {
+    /** 200 parts in a million. Real clocks measured at most 15. */
+    private static final long DRIFT_DIVISOR = 5_000;
+
+    private static final long LOOK_BACK_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long KEEP_NANOS = Duration.ofSeconds(6).toNanos();
+
+    /** The node read its clock at some moment from {@code sent} to {@code received}, by the assembler's. */
+    private record Sample(long sent, long received, Reading reading) {
+        Bracket carriedTo(long instant) {
+            long drift = Math.max(Math.abs(instant - sent), Math.abs(instant - received)) / DRIFT_DIVISOR + 1;
+            return new Bracket(
+                    reading.clock(),
+                    reading.nanos() + (instant - received) - drift,
+                    reading.nanos() + (instant - sent) + drift);
+        }
+    }
+
+    private final Deque<Sample> samples = new ArrayDeque<>();
+
+    void add(long sentNanos, long receivedNanos, Reading reading) {
+        samples.addLast(new Sample(sentNanos, receivedNanos, reading));
+        while (receivedNanos - samples.getFirst().received() > KEEP_NANOS) {
+            samples.removeFirst();
+        }
+    }
+
+    /** Empty until there are probes on both sides of the instant, and if they disagree. */
+    Optional<Bracket> bracket(long instant) {
+        Optional<Bracket> before = tightest(
+                instant, sample -> sample.received() < instant && instant - sample.received() < LOOK_BACK_NANOS);
+        Optional<Bracket> after = tightest(instant, sample -> sample.sent() > instant);
+        return before.flatMap(first -> after.flatMap(second -> hull(first, second)));
+    }
+
+    private Optional<Bracket> tightest(long instant, Predicate<Sample> side) {
+        return samples.stream()
+                .filter(side)
+                .map(sample -> sample.carriedTo(instant))
+                .min(Comparator.comparingLong(bounds -> bounds.late() - bounds.early()));
+    }
+
+    private static Optional<Bracket> hull(Bracket a, Bracket b) {
+        boolean agree = a.clock() == b.clock() && a.early() <= b.late() && b.early() <= a.late();
+        return agree
+                ? Optional.of(new Bracket(a.clock(), Math.min(a.early(), b.early()), Math.max(a.late(), b.late())))
+                : Optional.empty();
+    }
+
+    /** The last reading that came back before the instant. That it is the earlier of the two needs no faith in any clock. */
+    Optional<Reading> lastBefore(long instant) {
+        return samples.reversed().stream()
+                .filter(sample -> sample.received() < instant)
+                .findFirst()
+                .map(Sample::reading);
+    }
+}

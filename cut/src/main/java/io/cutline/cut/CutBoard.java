@@ -1,0 +1,196 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** The cuts that have reached this node, the queries that wait for one, and the leases on those in use. Thread-safe. */
+final class CutBoard implements Cuts {
+    /** Longer than a failover of both a shard and the assembler. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(12);
+    /** A group that has been silent this long is not merely electing a leader, so a query waits for it only briefly. */
+    private static final Duration LOST_AFTER = Duration.ofSeconds(6);
+
+    private static final Duration MAX_WAIT_FOR_LOST = Duration.ofSeconds(1);
+    /** No history is kept for an older cut that nobody holds, whatever staleness a query would accept. */
+    private static final Duration MAX_AGE = Duration.ofMinutes(10);
+
+    private record Waiter(Wanted wanted, long sinceNanos, CompletableFuture<CutLease> lease) {}
+
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+
+    /** By id. An older cut stays only while no newer one covers all that it does. */
+    private final NavigableMap<Long, DatedCut> cuts = new TreeMap<>();
+
+    private final Set<Lease> leases = new LinkedHashSet<>();
+    private final List<Waiter> waiters = new ArrayList<>();
+    private volatile Map<UUID, Long> silentGroupMillis = Map.of();
+
+    CutBoard(Scheduler scheduler, Catalog catalog) {
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+    }
+
+    @Override
+    public synchronized CompletableFuture<CutLease> acquire(Wanted wanted) {
+        Waiter waiter = new Waiter(wanted, scheduler.nanoTime(), new CompletableFuture<>());
+        find(waiter).ifPresentOrElse(found -> waiter.lease().complete(new Lease(found)), () -> waiters.add(waiter));
+        return waiter.lease();
+    }
+
+    private Optional<DatedCut> find(Waiter waiter) {
+        Wanted wanted = waiter.wanted();
+        return newestCovering(wanted.indices())
+                .filter(found -> found.cut().id() >= wanted.leastId())
+                .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
+                .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0);
+    }
+
+    synchronized Optional<DatedCut> newestCovering(List<IndexInfo> indices) {
+        for (DatedCut dated : cuts.sequencedValues().reversed()) {
+            if (indices.stream().allMatch(dated.cut()::covers)) {
+                return Optional.of(dated);
+            }
+        }
+        return Optional.empty();
+    }
+
+    synchronized void add(DatedCut arrived) {
+        cuts.put(arrived.cut().id(), arrived);
+        Collection<IndexInfo> indices = catalog.state().indices().values();
+        for (DatedCut dated : List.copyOf(cuts.headMap(cuts.lastKey()).values())) {
+            if (newestCovering(indices.stream().filter(dated.cut()::covers).toList())
+                            .orElseThrow()
+                            .cut()
+                            .id()
+                    > dated.cut().id()) {
+                cuts.remove(dated.cut().id());
+            }
+        }
+        review();
+    }
+
+    void noteSilentGroups(Map<UUID, Long> millis) {
+        silentGroupMillis = millis;
+    }
+
+    /** Serves the waiting queries that can be served, and fails those that have waited long enough. */
+    synchronized void review() {
+        long now = scheduler.nanoTime();
+        cuts.values().removeIf(dated -> dated.ageAt(now).compareTo(MAX_AGE) > 0);
+        List<Waiter> waiting = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : waiting) {
+            Optional<DatedCut> found = find(waiter);
+            if (found.isPresent()) {
+                Lease lease = new Lease(found.get());
+                if (!waiter.lease().complete(lease)) {
+                    lease.close();
+                }
+            } else if (now - waiter.sinceNanos() > patienceFor(waiter.wanted()).toNanos()) {
+                waiter.lease().completeExceptionally(refusal(waiter.wanted(), now));
+            } else if (!waiter.lease().isDone()) {
+                waiters.add(waiter);
+            }
+        }
+    }
+
+    private Duration patienceFor(Wanted wanted) {
+        boolean lost = wanted.indices().stream()
+                .flatMap(index -> index.groups().stream())
+                .anyMatch(group -> silentGroupMillis.getOrDefault(group.id(), 0L) > LOST_AFTER.toMillis());
+        return lost ? MAX_WAIT_FOR_LOST : MAX_WAIT;
+    }
+
+    private CutlineException refusal(Wanted wanted, long now) {
+        String problem = newestCovering(wanted.indices())
+                .map(newest -> "the newest cut, %d, is %d ms old, and %s"
+                        .formatted(newest.cut().id(), newest.ageAt(now).toMillis(), shortfall(newest, wanted)))
+                .orElse("no cut covers the query's indices");
+        List<String> atFault = new ArrayList<>();
+        for (IndexInfo index : wanted.indices()) {
+            index.groups().stream()
+                    .filter(group -> isAtFault(group, now))
+                    .forEach(group -> atFault.add(shardNames(index, group)));
+        }
+        return ErrorCode.CUT_UNAVAILABLE.error(
+                problem, atFault.isEmpty() ? "" : "; no leader vouches for shards " + String.join(", ", atFault));
+    }
+
+    private static String shortfall(DatedCut newest, Wanted wanted) {
+        if (newest.cut().id() < wanted.leastId()) {
+            return "cutline.min_cut or an earlier statement needs cut " + wanted.leastId();
+        }
+        return wanted.latest()
+                ? "cutline.freshness is latest"
+                : "cutline.max_staleness is " + wanted.maxStaleness().toMillis() + " ms";
+    }
+
+    /** With no word from an assembler, this node knows of no leader for any shard. */
+    private boolean isAtFault(GroupInfo group, long now) {
+        boolean noAssembler = silentGroupMillis.isEmpty()
+                && (cuts.isEmpty() || cuts.lastEntry().getValue().ageAt(now).compareTo(LOST_AFTER) > 0);
+        return noAssembler || silentGroupMillis.containsKey(group.id());
+    }
+
+    private static String shardNames(IndexInfo index, GroupInfo group) {
+        String last = group.shardCount() == 1 ? "" : "-" + (group.firstShard() + group.shardCount() - 1);
+        return index.name() + "[" + group.firstShard() + last + "]";
+    }
+
+    /** The cuts that a query may still be given, oldest first. */
+    synchronized List<DatedCut> onOffer() {
+        return List.copyOf(cuts.values());
+    }
+
+    /** The cuts that queries hold, oldest first. */
+    synchronized List<DatedCut> inUse() {
+        return leases.stream()
+                .map(lease -> lease.dated)
+                .sorted(Comparator.comparingLong(dated -> dated.cut().id()))
+                .toList();
+    }
+
+    private final class Lease implements CutLease {
+        private final DatedCut dated;
+
+        Lease(DatedCut dated) {
+            this.dated = dated;
+            leases.add(this);
+        }
+
+        @Override
+        public Cut cut() {
+            return dated.cut();
+        }
+
+        @Override
+        public long ageMillis() {
+            return dated.ageAt(scheduler.nanoTime()).toMillis() + 1;
+        }
+
+        @Override
+        public void close() {
+            synchronized (CutBoard.this) {
+                leases.remove(this);
+            }
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package io.cutline.cut;
+
+import io.cutline.core.rpc.Rpc;
+import java.util.Map;
+import java.util.UUID;
+
+/** The calls by which cuts are assembled, spread and kept readable. */
+final class CutCalls {
+    static final Rpc<Probe, Reading> PROBE = Rpc.of("cut.probe", Rpc.Lane.CONTROL, Probe.class, Reading.class);
+    static final Rpc<Bracket, Answers> ASK = Rpc.of("cut.ask", Rpc.Lane.CONTROL, Bracket.class, Answers.class);
+    static final Rpc<Publication, Rpc.Empty> PUBLISH =
+            Rpc.of("cut.publish", Rpc.Lane.CONTROL, Publication.class, Rpc.Empty.class);
+    static final Rpc<Retain, Rpc.Empty> RETAIN = Rpc.of("cut.retain", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
+
+    private CutCalls() {}
+
+    /** Asks for a clock reading. It also tells of the groups that are holding cuts up, and for how long they have. */
+    record Probe(Map<UUID, Long> silentGroupMillis) {}
+
+    /** {@code clock} is drawn at random when a process starts, since a restart is a new clock. */
+    record Reading(long clock, long nanos) {}
+
+    /** At the instant in question, that clock read from {@code early} to {@code late}. */
+    record Bracket(long clock, long early, long late) {}
+
+    /** By group, the numbers that one node vouches for. */
+    record Answers(Map<UUID, Cut.Numbers> groups) {}
+
+    /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
+    record Publication(Cut cut, Reading before) {}
+
+    /** By index, the oldest numbers that the sender's queries still read. */
+    record Retain(Map<UUID, Cut.Numbers> indices) {}
+}

@@ -1,0 +1,162 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.state.Bulletin;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.PlantedBug;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** One node's part in cuts. It answers the assembler, is the assembler while it leads the metadata, and serves queries. */
+public final class CutService implements Cuts {
+    private static final Duration MAX_VISIBILITY_WAIT = Duration.ofSeconds(5);
+    private static final CompletableFuture<Rpc.Empty> DONE = CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Bulletin bulletin;
+    private final Timelines timelines;
+    private final CutBoard board;
+    private final Retention retention;
+    private final long clock;
+    private Optional<Assembler> assembler = Optional.empty();
+
+    public CutService(
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            Bulletin bulletin,
+            Timelines timelines,
+            LocalShards shards,
+            RandomGenerator random) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.bulletin = bulletin;
+        this.timelines = PlantedBug.NEWEST_READERS.isPlanted() ? asOfLastRefresh(timelines) : timelines;
+        this.board = new CutBoard(scheduler, catalog);
+        this.retention = new Retention(transport, scheduler, catalog, shards, board);
+        this.clock = random.nextLong();
+    }
+
+    /** Runs until the scheduler stops. */
+    public void start() {
+        transport.serve(CutCalls.PROBE, (_, probe) -> {
+            board.noteSilentGroups(probe.silentGroupMillis());
+            return CompletableFuture.completedFuture(new CutCalls.Reading(clock, scheduler.nanoTime()));
+        });
+        transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
+        transport.serve(CutCalls.PUBLISH, (_, published) -> {
+            if (published.before().clock() == clock) {
+                scheduler.execute(() -> board.add(
+                        new DatedCut(published.cut(), published.before().nanos())));
+            }
+            return DONE;
+        });
+        transport.serve(CutCalls.RETAIN, (from, retain) -> {
+            scheduler.execute(() -> retention.lease("queries on " + from, retain));
+            return DONE;
+        });
+        scheduler.repeat(Assembler.TICK, this::tick);
+        scheduler.repeat(Retention.RENEW_EVERY, retention::renew);
+    }
+
+    private void tick() {
+        board.review();
+        OptionalLong leading = bulletin.leadingTerm();
+        if (leading.isEmpty()) {
+            assembler = Optional.empty();
+        } else if (assembler.isEmpty() || assembler.get().term() != leading.getAsLong()) {
+            assembler = Optional.of(new Assembler(leading.getAsLong(), transport, scheduler, catalog, bulletin));
+        }
+        assembler.ifPresent(Assembler::tick);
+    }
+
+    private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {
+        Map<UUID, Cut.Numbers> vouched = Collections.synchronizedMap(new LinkedHashMap<>());
+        List<CompletableFuture<Void>> groups = new ArrayList<>();
+        if (bracket.clock() == clock) {
+            for (IndexInfo index : catalog.state().indices().values()) {
+                for (GroupInfo group : index.groups()) {
+                    groups.add(timelines
+                            .committedAt(group.id(), bracket.early(), bracket.late())
+                            .thenAccept(answer -> answer.ifPresent(
+                                    seqNos -> vouched.put(group.id(), new Cut.Numbers(index.epoch(), seqNos)))));
+                }
+            }
+        }
+        // A group that fails is left out, like one that refuses.
+        return CompletableFuture.allOf(groups.toArray(CompletableFuture[]::new))
+                .handle((_, _) -> new CutCalls.Answers(vouched));
+    }
+
+    @Override
+    public CompletableFuture<CutLease> acquire(Wanted wanted) {
+        return board.acquire(wanted);
+    }
+
+    /**
+     * Completes when queries see every write to these indices that has been acknowledged, or after a few seconds if cuts
+     * have stopped. It waits for one cut more than this node needs, by when the other nodes have had the first.
+     */
+    public CompletableFuture<Void> awaitVisible(List<IndexInfo> indices) {
+        CompletableFuture<Void> visible = new CompletableFuture<>();
+        Scheduler.Timer limit = scheduler.schedule(MAX_VISIBILITY_WAIT, () -> visible.complete(null));
+        idOfNext(new Wanted(indices, 0, true, MAX_VISIBILITY_WAIT))
+                .thenCompose(id -> idOfNext(new Wanted(indices, id + 1, false, MAX_VISIBILITY_WAIT)))
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            limit.cancel();
+                            visible.complete(null);
+                        },
+                        scheduler);
+        return indices.isEmpty() ? CompletableFuture.completedFuture(null) : visible;
+    }
+
+    private CompletableFuture<Long> idOfNext(Wanted wanted) {
+        return acquire(wanted).thenApply(lease -> {
+            lease.close();
+            return lease.cut().id();
+        });
+    }
+
+    /** The age of the oldest cut that is still some index's newest, in milliseconds, or NaN if there is none. */
+    public double ageMillis() {
+        return board.onOffer().stream()
+                .findFirst()
+                .map(oldest -> (double) oldest.ageAt(scheduler.nanoTime()).toMillis())
+                .orElse(Double.NaN);
+    }
+
+    /** The number of leases that queries on this node hold. */
+    public int leases() {
+        return board.inUse().size();
+    }
+
+    /** The planted bug: each group answers as of its own last refresh, which comes once a second. */
+    static Timelines asOfLastRefresh(Timelines honest) {
+        return (group, early, _) -> {
+            long refreshed = early
+                    - Math.floorMod(
+                            early + group.getLeastSignificantBits(),
+                            Duration.ofSeconds(1).toNanos());
+            return honest.committedAt(group, refreshed, refreshed);
+        };
+    }
+}

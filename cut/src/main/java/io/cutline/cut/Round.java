@@ -1,0 +1,48 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+
+/** One attempt at a cut: an instant, and what the groups' leaders have said of it so far. */
+final class Round {
+    private final long instant;
+    private final Set<String> asked = new HashSet<>();
+    private final Map<UUID, Cut.Numbers> byGroup = new HashMap<>();
+
+    Round(long instant) {
+        this.instant = instant;
+    }
+
+    /** By the assembler's clock. */
+    long instant() {
+        return instant;
+    }
+
+    Set<String> asked() {
+        return asked;
+    }
+
+    void add(CutCalls.Answers answers) {
+        byGroup.putAll(answers.groups());
+    }
+
+    boolean isComplete(IndexInfo index) {
+        return index.groups().stream()
+                .map(group -> byGroup.get(group.id()))
+                .allMatch(numbers -> numbers != null && numbers.epoch() == index.epoch());
+    }
+
+    /** The numbers of an index that is complete. */
+    Cut.Numbers numbers(IndexInfo index) {
+        long[] seqNos = new long[index.settings().shards()];
+        for (GroupInfo group : index.groups()) {
+            System.arraycopy(byGroup.get(group.id()).seqNos(), 0, seqNos, group.firstShard(), group.shardCount());
+        }
+        return new Cut.Numbers(index.epoch(), seqNos);
+    }
+}
