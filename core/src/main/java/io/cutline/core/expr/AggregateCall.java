@@ -18,7 +18,7 @@ public record AggregateCall(Kind kind, Type type, List<Integer> args, boolean di
         AVG,
         BOOL_AND,
         BOOL_OR,
-        /** The value of a scalar subquery: NULL for no row, and an error for a second. */
-        SINGLE_VALUE
+        /** Any one of the values, or NULL if there is none. */
+        ANY_VALUE
     }
 }

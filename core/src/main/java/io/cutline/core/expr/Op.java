@@ -30,6 +30,8 @@ public enum Op {
     FIT_NUMERIC,
     /** The text, then the words. */
     MATCH,
+    /** A scalar subquery's count of rows, then its value. Gives the value, or an error for a count above one. */
+    ONLY_ROW,
 
     // Numbers, and for the first six also times and intervals.
     ADD,

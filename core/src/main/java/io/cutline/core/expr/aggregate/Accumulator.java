@@ -27,7 +27,7 @@ public interface Accumulator {
                 };
             case MIN, MAX, BOOL_AND, BOOL_OR ->
                 type.storage() == Type.Storage.LONG ? new LongExtreme(call) : new BoxedExtreme(call);
-            case SINGLE_VALUE -> new SingleValue(call);
+            case ANY_VALUE -> new AnyValue(call);
         };
     }
 

@@ -37,17 +37,13 @@ abstract class CountingAccumulator implements Accumulator {
     /** The boxed result of a group that has at least one value. */
     abstract Object resultOf(int group);
 
-    boolean skipsNulls() {
-        return true;
-    }
-
     @Override
     public final void add(Batch input, int[] groups, int groupCount) {
         makeRoom(groupCount);
         int[] admitted = call.filter() < 0 ? groups : withoutZeros(groups, input.column(call.filter()));
         if (!call.args().isEmpty()) {
             Vector values = input.column(call.args().getFirst());
-            admitted = skipsNulls() ? withoutNulls(admitted, values) : admitted;
+            admitted = withoutNulls(admitted, values);
             addValues(values, admitted);
         }
         for (int row = 0; row < input.rows(); row++) {
