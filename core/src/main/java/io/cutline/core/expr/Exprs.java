@@ -150,6 +150,7 @@ public final class Exprs {
                     CASE,
                     COALESCE,
                     NULLIF,
+                    ONLY_ROW,
                     GREATEST,
                     LEAST,
                     CONCAT,
@@ -165,6 +166,7 @@ public final class Exprs {
 
     private static boolean isTotal(Expr.Call call) {
         return switch (call.op()) {
+            case ONLY_ROW -> false;
             case CAST -> isTotalCast(call.arg(0).type(), call.type());
             case LIKE, ILIKE ->
                 call.arg(1) instanceof Expr.Literal pattern

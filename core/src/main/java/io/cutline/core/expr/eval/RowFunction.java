@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
@@ -30,6 +31,7 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body) implem
             }
             case NOT_DISTINCT -> RowFunction::notDistinct;
             case NULLIF -> a -> notDistinct(a) ? null : a.get(0);
+            case ONLY_ROW -> RowFunction::onlyRow;
             case GREATEST -> a -> extreme(a, 1);
             case LEAST -> a -> extreme(a, -1);
             default ->
@@ -42,6 +44,13 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body) implem
 
     private static boolean notDistinct(Args a) {
         return Objects.equals(Values.key(a.get(0)), Values.key(a.get(1)));
+    }
+
+    private static Object onlyRow(Args a) {
+        if (a.get(0) != null && a.whole(0) > 1) {
+            throw ErrorCode.TOO_MANY_ROWS.error("more than one row returned by a subquery used as an expression");
+        }
+        return a.get(1);
     }
 
     private static Object extreme(Args a, int direction) {
