@@ -1,5 +1,7 @@
 package io.cutline.cluster;
 
+import io.cutline.cluster.data.DataService;
+import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
@@ -52,6 +54,14 @@ public final class ClusterNode implements AutoCloseable {
     }
 
     public ShardStore shardStore() {
+        throw new UnsupportedOperationException();
+    }
+
+    public Documents documents() {
+        throw new UnsupportedOperationException();
+    }
+
+    public DataService data() {
         throw new UnsupportedOperationException();
     }
 

@@ -13,6 +13,15 @@ public enum ErrorCode {
     TOO_LARGE("54000", 413, "content_too_long_exception"),
     TOO_MANY_TERMS("54000", 400, "too_many_terms_exception"),
 
+    // What a client sent cannot be read.
+    MALFORMED_JSON("22P02", 400, "parse_exception"),
+    METHOD_NOT_ALLOWED("08P01", 405, "method_not_allowed_exception"),
+    PROTOCOL_VIOLATION("08P01", 400, "protocol_violation"),
+    INVALID_ENCODING("22021", 400, "character_not_in_repertoire"),
+    INVALID_BINARY("22P03", 400, "invalid_binary_representation"),
+    UNKNOWN_PORTAL("34000", 400, "invalid_cursor_name"),
+    DUPLICATE_PORTAL("42P03", 400, "duplicate_cursor"),
+
     // Limits. Nothing was applied.
     OVERLOADED("53000", 429, "rejected_execution_exception"),
     DISK_FULL("53100", 429, "cluster_block_exception"),

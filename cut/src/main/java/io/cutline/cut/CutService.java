@@ -112,21 +112,21 @@ public final class CutService implements Cuts {
     }
 
     /**
-     * Completes when queries see every write to these indices that has been acknowledged, or after a few seconds if cuts
-     * have stopped. It waits for one cut more than this node needs, by when the other nodes have had the first.
+     * True when queries see every write to these indices that has been acknowledged, or false after a few seconds if
+     * cuts have stopped. It waits for one cut more than this node needs, by when the other nodes have had the first.
      */
-    public CompletableFuture<Void> awaitVisible(List<IndexInfo> indices) {
-        CompletableFuture<Void> visible = new CompletableFuture<>();
-        Scheduler.Timer limit = scheduler.schedule(MAX_VISIBILITY_WAIT, () -> visible.complete(null));
+    public CompletableFuture<Boolean> awaitVisible(List<IndexInfo> indices) {
+        CompletableFuture<Boolean> visible = new CompletableFuture<>();
+        Scheduler.Timer limit = scheduler.schedule(MAX_VISIBILITY_WAIT, () -> visible.complete(false));
         idOfNext(new Wanted(indices, 0, true, MAX_VISIBILITY_WAIT))
                 .thenCompose(id -> idOfNext(new Wanted(indices, id + 1, false, MAX_VISIBILITY_WAIT)))
                 .whenCompleteAsync(
-                        (_, _) -> {
+                        (_, failure) -> {
                             limit.cancel();
-                            visible.complete(null);
+                            visible.complete(failure == null);
                         },
                         scheduler);
-        return indices.isEmpty() ? CompletableFuture.completedFuture(null) : visible;
+        return indices.isEmpty() ? CompletableFuture.completedFuture(true) : visible;
     }
 
     private CompletableFuture<Long> idOfNext(Wanted wanted) {

@@ -1,0 +1,161 @@
+package io.cutline.server;
+
+import io.cutline.cluster.ClusterNode;
+import io.cutline.cluster.NodeConfig;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.cut.CutService;
+import io.cutline.join.JoinService;
+import io.cutline.join.JoinSettings;
+import io.cutline.server.http.HttpProtocol;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Router;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Ports;
+import io.cutline.server.pg.PgProtocol;
+import io.cutline.server.rest.BulkEndpoint;
+import io.cutline.server.rest.CatEndpoints;
+import io.cutline.server.rest.ClusterEndpoints;
+import io.cutline.server.rest.DocumentEndpoints;
+import io.cutline.server.rest.IndexEndpoints;
+import io.cutline.server.rest.SqlEndpoint;
+import io.cutline.sql.Sessions;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node, with every layer: the index tier, cuts, the join engine, SQL, and the two ports for clients. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+    /** A request is copied a few times on its way to the shards, so requests get only this part of the heap. */
+    private static final int HEAP_SHARES = 8;
+
+    private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
+    private final ThreadScheduler queryThread = new ThreadScheduler("queries");
+    private final Ports ports = new Ports();
+    private final NodeConfig config;
+    private final ClusterNode cluster;
+    private final CutService cuts;
+    private final JoinService engine;
+    private final Sessions sessions;
+
+    private Node(NodeConfig config) throws IOException {
+        this.config = config;
+        cluster = ClusterNode.start(config, meters);
+        cuts = new CutService(
+                cluster.transport(),
+                cutThread,
+                cluster.catalog(),
+                cluster.bulletin(),
+                cluster.data(),
+                cluster.data(),
+                new SecureRandom());
+        engine = new JoinService(
+                new JoinService.Host(
+                        cluster.transport(), queryThread, cluster.catalog(), cluster.data(), cluster.shardStore()),
+                JoinSettings.fromSystem(),
+                meters);
+        sessions = _ -> {
+            throw ErrorCode.UNSUPPORTED.error("SQL is not assembled yet");
+        };
+    }
+
+    /**
+     * Returns once the node listens. It joins the cluster in the background.
+     *
+     * @throws IOException with a message for the operator, if the folder or a port cannot be used
+     */
+    public static Node start(NodeConfig config, InetSocketAddress http, InetSocketAddress sql) throws IOException {
+        Node node = new Node(config);
+        try {
+            node.serve(http, sql);
+            return node;
+        } catch (IOException e) {
+            node.close();
+            throw e;
+        }
+    }
+
+    /** Completes, with a message for the operator, if the node must exit. */
+    public CompletableFuture<String> refused() {
+        return cluster.refused();
+    }
+
+    /** Stops from the top down, so that nothing is used after it has closed. */
+    @Override
+    public void close() {
+        LOG.info("stopping");
+        ports.close();
+        engine.close();
+        cutThread.close();
+        cluster.close();
+        queryThread.close();
+        LOG.info("stopped");
+    }
+
+    private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
+        cuts.start();
+        long budgetBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
+        Budget bodies = new Budget(budgetBytes);
+        measure(bodies);
+        ports.listen(
+                sql,
+                new PgProtocol(sessions, new Budget(budgetBytes / 4), meters),
+                Thread.ofVirtual().name("sql-", 0).factory());
+        // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
+        ports.listen(
+                http,
+                new HttpProtocol(routes(), bodies, meters),
+                Thread.ofPlatform().name("http-", 0).daemon().factory());
+        LOG.info(
+                "{} listens: http {}, sql {}, transport {}",
+                config.name(),
+                config.http(),
+                config.sql(),
+                config.transport());
+        if (!http.getAddress().isLoopbackAddress()) {
+            LOG.warn("there are no passwords: anyone who can reach these ports can read and write everything");
+        }
+    }
+
+    private Router routes() {
+        Router router = new Router();
+        new ClusterEndpoints(config.name(), cluster::clusterId, cluster.admin()).addTo(router);
+        new CatEndpoints(cluster.admin()).addTo(router);
+        new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);
+        new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
+        new BulkEndpoint(cluster.documents(), cuts).addTo(router);
+        new SqlEndpoint(sessions).addTo(router);
+        router.add("GET", "/metrics", _ -> new Reply.Text("text/plain; version=0.0.4; charset=UTF-8", meters.scrape()));
+        return router;
+    }
+
+    private void measure(Budget bodies) {
+        List.of(
+                        new JvmMemoryMetrics(),
+                        new JvmGcMetrics(),
+                        new JvmThreadMetrics(),
+                        new ProcessorMetrics(),
+                        new FileDescriptorMetrics(),
+                        new UptimeMetrics())
+                .forEach(binder -> binder.bindTo(meters));
+        Gauge.builder("cutline.http.in.flight.bytes", bodies::usedBytes).register(meters);
+        Gauge.builder("cutline.cut.age.seconds", () -> cuts.ageMillis() / 1000).register(meters);
+        Gauge.builder("cutline.cut.leases", cuts::leases).register(meters);
+    }
+}

@@ -1,0 +1,57 @@
+package io.cutline.server.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Upkeep of a running cluster, through any node's REST port. */
+@Command(name = "admin", description = "Drains or forgets a node, or revives an index that has lost its copies.")
+final class AdminCommand {
+    @Option(
+            names = "--http",
+            paramLabel = "HOST:PORT",
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Any node that is up. Default: ${DEFAULT-VALUE}.")
+    String http = "127.0.0.1:" + Layout.DEFAULT_HTTP_PORT;
+
+    @Command(name = "drain", description = "Starts moving every copy off a node. /_cat/nodes shows how many are left.")
+    void drain(@Parameters(paramLabel = "NODE") String node) throws IOException {
+        call("PUT", "/_nodes/" + escape(node) + "/_drain");
+    }
+
+    @Command(name = "undrain", description = "Lets a drained node hold copies again.")
+    void undrain(@Parameters(paramLabel = "NODE") String node) throws IOException {
+        call("DELETE", "/_nodes/" + escape(node) + "/_drain");
+    }
+
+    @Command(name = "forget-node", description = "Removes a node that is down and holds no copy.")
+    void forgetNode(@Parameters(paramLabel = "NODE") String node) throws IOException {
+        call("DELETE", "/_nodes/" + escape(node));
+    }
+
+    @Command(
+            name = "accept-data-loss",
+            description =
+                    "Lets an index's leaderless shards go on with the copies that are up. Acknowledged writes may be lost.")
+    void acceptDataLoss(@Parameters(paramLabel = "INDEX") String index) throws IOException {
+        call("POST", "/" + escape(index) + "/_accept_data_loss");
+    }
+
+    private void call(String method, String path) throws IOException {
+        JsonNode reply = new RestClient(http).call(method, path, Duration.ofMinutes(2));
+        if (reply.has("error")) {
+            throw new IOException(reply.at("/error/reason").asText());
+        }
+        System.out.println("acknowledged");
+    }
+
+    private static String escape(String segment) {
+        return URLEncoder.encode(segment, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,207 @@
+package io.cutline.server.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.cluster.NodeConfig;
+import io.cutline.server.cli.Layout.Member;
+import io.cutline.server.rest.TimeValue;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** A cluster of node processes on this machine. */
+@Command(name = "cluster", description = "Runs a cluster of node processes on this machine.")
+final class ClusterCommand {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final int DEFAULT_NODES = 3;
+    private static final int MAX_NODES = 100;
+
+    @Command(name = "start", description = "Starts a new cluster, or the stopped nodes of the one in DIR.")
+    void start(
+            @Mixin ClusterFolder folder,
+            @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.") Integer count,
+            @Option(
+                            names = "--base-port",
+                            paramLabel = "P",
+                            description = "Use ports from P up, and not 5440, 9240 and 9440 up.")
+                    Integer basePort,
+            @Option(
+                            names = "--heap",
+                            paramLabel = "SIZE",
+                            description = "Each node's heap, such as 2g. Default: up to 3g.")
+                    String heap,
+            @Option(names = "--rebuild-after", paramLabel = "TIME", description = "As for `cutline node`.")
+                    Duration rebuildAfter)
+            throws IOException {
+        List<Member> started = new ArrayList<>();
+        Layout layout = folder.update(() -> {
+            Layout old = folder.holdsCluster()
+                    ? folder.read()
+                    : plan(folder.path(), count == null ? DEFAULT_NODES : count, basePort);
+            requireSameShape(old, count, basePort);
+            String rebuild = rebuildAfter == null ? old.rebuildAfter() : TimeValue.format(rebuildAfter);
+            Layout next = new Layout(
+                    relocated(old, folder.path()),
+                    old.seeds(),
+                    old.basePort(),
+                    heap == null ? old.heap() : heap,
+                    rebuild);
+            List<Member> stopped = next.nodes().stream()
+                    .filter(node -> Processes.find(node).isEmpty())
+                    .toList();
+            for (Member node : stopped) {
+                Processes.requireStopped(node);
+            }
+            for (Member node : stopped) {
+                started.add(Processes.start(next, node));
+                next = next.with(started.getLast());
+            }
+            return next;
+        });
+        try {
+            await(
+                    layout.nodes(),
+                    "join the cluster",
+                    node -> sees(node, layout.nodes().size()));
+        } catch (IOException e) {
+            Processes.stop(started);
+            throw e;
+        }
+        // An index that has lost a shard stays red, and the cluster serves the others, so this wait may run out.
+        new RestClient(layout.nodes().getFirst().http())
+                .call("GET", "/_cluster/health?wait_for_status=yellow&timeout=60s", PATIENCE);
+        print(layout);
+    }
+
+    @Command(name = "start-node", description = "Starts a stopped node again, on whatever its data folder now holds.")
+    void startNode(@Mixin ClusterFolder folder, @Parameters(paramLabel = "NAME") String name) throws IOException {
+        Layout layout = folder.update(() -> {
+            Layout old = folder.read();
+            Processes.requireStopped(old.node(name));
+            return old.with(Processes.start(old, old.node(name)));
+        });
+        Member node = layout.node(name);
+        await(List.of(node), "listen", ClusterCommand::listens);
+        System.out.println(line(node));
+    }
+
+    @Command(name = "add-node", description = "Adds a node, which then gets a share of the copies.")
+    void addNode(@Mixin ClusterFolder folder) throws IOException {
+        Layout layout = folder.update(() -> {
+            Layout old = folder.read();
+            Member added =
+                    Layout.member(folder.path(), old.basePort(), old.nodes().size());
+            Processes.requireStopped(added);
+            return old.with(Processes.start(old.with(added), added));
+        });
+        Member node = layout.nodes().getLast();
+        await(List.of(node), "join the cluster", added -> sees(added, 1));
+        System.out.println(line(node));
+    }
+
+    @Command(name = "status", description = "Shows the nodes and the health. Exits with 1 unless every node runs.")
+    int status(@Mixin ClusterFolder folder) throws IOException {
+        Layout layout = folder.read();
+        print(layout);
+        return layout.nodes().stream().allMatch(node -> Processes.find(node).isPresent()) ? 0 : 1;
+    }
+
+    @Command(name = "stop", description = "Stops every node. The data stays.")
+    void stop(@Mixin ClusterFolder folder) throws IOException {
+        Processes.stop(folder.read().nodes());
+        System.out.println("stopped");
+    }
+
+    private static Layout plan(Path dir, int count, Integer basePort) {
+        if (count < 1 || count > MAX_NODES) {
+            throw new IllegalArgumentException("--nodes must be from 1 to " + MAX_NODES);
+        }
+        List<Member> nodes = IntStream.range(0, count)
+                .mapToObj(number -> Layout.member(dir, basePort, number))
+                .toList();
+        return new Layout(
+                nodes,
+                nodes.stream().map(Member::transport).toList(),
+                basePort,
+                null,
+                TimeValue.format(NodeConfig.DEFAULT_REBUILD_AFTER));
+    }
+
+    /** The file holds absolute paths, and the folder may have been moved or copied since. */
+    private static List<Member> relocated(Layout layout, Path dir) {
+        return IntStream.range(0, layout.nodes().size())
+                .mapToObj(number -> Layout.member(dir, layout.basePort(), number)
+                        .withPid(layout.nodes().get(number).pid()))
+                .toList();
+    }
+
+    private static void requireSameShape(Layout layout, Integer count, Integer basePort) {
+        if (count != null
+                && count != layout.nodes().size()
+                && count != layout.seeds().size()) {
+            throw new IllegalArgumentException("this cluster has "
+                    + layout.nodes().size() + " nodes; leave --nodes out, and use `cluster add-node` to grow it");
+        }
+        if (basePort != null && !basePort.equals(layout.basePort())) {
+            throw new IllegalArgumentException("this cluster was made with other ports; leave --base-port out");
+        }
+    }
+
+    /** Waits until every node is ready, and gives up at once if one of them ends. */
+    private static void await(List<Member> nodes, String goal, Predicate<Member> ready) throws IOException {
+        Predicate<Member> ended = node ->
+                !ProcessHandle.of(node.pid()).map(ProcessHandle::isAlive).orElse(false);
+        boolean settled = Processes.waitUntil(
+                PATIENCE, () -> nodes.stream().anyMatch(ended) || nodes.stream().allMatch(ready));
+        Optional<Member> dead = nodes.stream().filter(ended).findFirst();
+        if (dead.isPresent() || !settled) {
+            Member node = dead.or(() -> nodes.stream().filter(ready.negate()).findFirst())
+                    .orElse(nodes.getFirst());
+            String what = dead.isPresent() ? " ended before it could " : " took too long to ";
+            throw new IOException(node.name() + what + goal + ". From " + node.log() + ":\n"
+                    + NodeLog.lastWords(Path.of(node.log())));
+        }
+    }
+
+    private static boolean listens(Member node) {
+        return new RestClient(node.http()).poll("/").isPresent();
+    }
+
+    /** Whether the node has joined, and hears from this many nodes. */
+    private static boolean sees(Member node, int count) {
+        return health(node)
+                .filter(health -> health.path("joined").asBoolean()
+                        && health.path("discovered_cluster_manager").asBoolean())
+                .filter(health -> health.path("number_of_nodes").asInt() >= count)
+                .isPresent();
+    }
+
+    private static Optional<JsonNode> health(Member node) {
+        return new RestClient(node.http()).poll("/_cluster/health");
+    }
+
+    private static void print(Layout layout) {
+        layout.nodes().forEach(node -> System.out.println(line(node)));
+        layout.nodes().stream()
+                .filter(node -> Processes.find(node).isPresent())
+                .flatMap(node -> health(node).stream())
+                .findFirst()
+                .ifPresent(health -> {
+                    System.out.println("health: " + health.path("status").asText());
+                    health.path("problems").forEach(problem -> System.out.println("  " + problem.asText()));
+                });
+    }
+
+    private static String line(Member node) {
+        String state = Processes.find(node).isPresent() ? "running, pid " + node.pid() : "stopped";
+        return "%-4s sql %s  http %s  %s".formatted(node.name(), node.sql(), node.http(), state);
+    }
+}

@@ -1,0 +1,47 @@
+package io.cutline.server.cli;
+
+import io.cutline.server.rest.TimeValue;
+import java.io.IOException;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The command line. */
+@Command(
+        name = "cutline",
+        description = "Exact SQL joins across sharded, continuously refreshing document indices.",
+        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class},
+        footer = {
+            "  demo     Starts a cluster with sample data, and runs the example join.",
+            "  bench    Runs the benchmark.",
+            "  check    Checks the promises while nodes fail.",
+            "  build    Builds now, and not at the next command."
+        })
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] args) {
+        CommandLine line = new CommandLine(new Main())
+                .registerConverter(Duration.class, text -> TimeValue.parse("the value", text))
+                .setExecutionExceptionHandler(Main::report);
+        System.exit(line.execute(args));
+    }
+
+    /** An operator's mistake gets one plain line. Anything else is a bug, and keeps its stack trace. */
+    private static int report(Exception failure, CommandLine line, CommandLine.ParseResult parsed) throws Exception {
+        if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
+            boolean bareFileName = failure instanceof java.nio.file.FileSystemException;
+            line.getErr().println("cutline: " + (bareFileName ? failure.toString() : failure.getMessage()));
+            return 1;
+        }
+        throw failure;
+    }
+}

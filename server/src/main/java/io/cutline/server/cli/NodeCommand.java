@@ -1,0 +1,125 @@
+package io.cutline.server.cli;
+
+import io.cutline.cluster.NodeConfig;
+import io.cutline.server.Node;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs a node until it is told to stop. */
+@Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
+final class NodeCommand implements Callable<Integer> {
+    private static final Duration MAX_SHUTDOWN = Duration.ofSeconds(15);
+
+    @Option(names = "--name", required = true, description = "The node's name, unique in the cluster.")
+    String name;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Its data folder.")
+    Path data;
+
+    @Option(
+            names = "--seeds",
+            required = true,
+            split = ",",
+            paramLabel = "HOST:PORT",
+            description = "Transport addresses. The nodes that found a cluster get the same list, and are in it.")
+    List<String> seeds;
+
+    @Option(
+            names = "--bind",
+            paramLabel = "ADDR",
+            description = "Where to listen. Default: the advertised host, or else 127.0.0.1.")
+    Optional<String> bind = Optional.empty();
+
+    @Option(
+            names = "--advertise",
+            paramLabel = "HOST",
+            description =
+                    "How others reach this node. Default: the seed that is this machine, or else the bound address.")
+    Optional<String> advertise = Optional.empty();
+
+    @Option(names = "--transport-port", paramLabel = "PORT", description = "For other nodes. Default: as in the seeds.")
+    Optional<Integer> transportPort = Optional.empty();
+
+    @Option(names = "--http-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
+    int httpPort = Layout.DEFAULT_HTTP_PORT;
+
+    @Option(names = "--sql-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
+    int sqlPort = Layout.DEFAULT_SQL_PORT;
+
+    @Option(
+            names = "--rebuild-after",
+            paramLabel = "TIME",
+            description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: 60s.")
+    Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
+
+    @Override
+    public Integer call() throws IOException {
+        InetAddress address = InetAddress.getByName(bind.or(() -> advertise).orElse("127.0.0.1"));
+        String host = advertise.isPresent() ? advertise.get() : ownHost(address);
+        int port = transportPort.orElseGet(() -> portInSeeds(host));
+        NodeConfig config = new NodeConfig(
+                name,
+                data.toAbsolutePath(),
+                new InetSocketAddress(address, port),
+                host + ":" + port,
+                host + ":" + httpPort,
+                host + ":" + sqlPort,
+                seeds,
+                rebuildAfter);
+        Node node =
+                Node.start(config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeInTime(node), "shutdown"));
+        throw new IOException(node.refused().join());
+    }
+
+    /** A founder must call itself what the seeds call it. */
+    private String ownHost(InetAddress bound) throws IOException {
+        for (String seed : seeds) {
+            String host = Address.parse(seed).host();
+            if (reaches(host, bound)) {
+                return host;
+            }
+        }
+        return bound.isAnyLocalAddress() ? InetAddress.getLocalHost().getHostName() : bind.orElse("127.0.0.1");
+    }
+
+    private static boolean reaches(String host, InetAddress bound) throws IOException {
+        try {
+            InetAddress address = InetAddress.getByName(host);
+            return bound.isAnyLocalAddress()
+                    ? NetworkInterface.getByInetAddress(address) != null
+                    : address.equals(bound);
+        } catch (UnknownHostException _) {
+            return false;
+        }
+    }
+
+    private int portInSeeds(String host) {
+        List<Address> all = seeds.stream().map(Address::parse).toList();
+        return all.stream()
+                .filter(seed -> seed.host().equals(host))
+                .findFirst()
+                .orElse(all.getFirst())
+                .port();
+    }
+
+    /** Acknowledged writes are on disk already, so a shutdown that hangs can be cut short. */
+    private static void closeInTime(Node node) {
+        CompletableFuture.runAsync(
+                        node::close, Thread.ofPlatform().name("close").daemon()::start)
+                .completeOnTimeout(null, MAX_SHUTDOWN.toSeconds(), TimeUnit.SECONDS)
+                .join();
+    }
+}

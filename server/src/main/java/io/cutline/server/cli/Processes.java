@@ -1,0 +1,119 @@
+package io.cutline.server.cli;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.cutline.server.cli.Layout.Member;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Starts, finds and stops the processes of a local cluster. */
+final class Processes {
+    private static final long MAX_DEFAULT_HEAP_MB = 3072;
+    private static final long MIN_DEFAULT_HEAP_MB = 512;
+
+    private Processes() {}
+
+    /** Starts a node in the background. It goes through the launcher, which becomes the JVM and so keeps its pid. */
+    static Member start(Layout layout, Member node) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(
+                        "nohup",
+                        Path.of(System.getProperty("cutline.home"), "bin", "cutline")
+                                .toString(),
+                        "node",
+                        "--name=" + node.name(),
+                        "--data=" + node.data(),
+                        "--seeds=" + String.join(",", layout.seeds()),
+                        "--transport-port=" + Address.parse(node.transport()).port(),
+                        "--http-port=" + Address.parse(node.http()).port(),
+                        "--sql-port=" + Address.parse(node.sql()).port(),
+                        "--rebuild-after=" + layout.rebuildAfter())
+                .redirectErrorStream(true)
+                .redirectOutput(
+                        ProcessBuilder.Redirect.appendTo(Path.of(node.log()).toFile()));
+        Map<String, String> environment = builder.environment();
+        environment.put("CUTLINE_NO_BUILD", "1");
+        if (layout.heap() != null) {
+            environment.put("CUTLINE_HEAP", layout.heap());
+        }
+        environment.putIfAbsent("CUTLINE_HEAP", defaultHeap(layout.nodes().size()));
+        environment.merge("CUTLINE_JAVA_OPTS", gcThreads(layout.nodes().size()), (given, ours) -> ours + " " + given);
+        Files.writeString(
+                Path.of(node.log()), NodeLog.START + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        return node.withPid(builder.start().pid());
+    }
+
+    /** The node's process, if it runs. A pid may have passed to another program, so the command line must match too. */
+    static Optional<ProcessHandle> find(Member node) {
+        return ProcessHandle.of(node.pid())
+                .filter(process -> process.info().commandLine().orElse("").contains("--data=" + node.data() + " "));
+    }
+
+    /** Waits a little, since a process that has just been killed keeps its ports and locks while it dies. */
+    static void requireStopped(Member node) throws IOException {
+        if (!waitUntil(Duration.ofSeconds(5), () -> find(node).isEmpty())) {
+            throw new IOException(node.name() + " is running already, as process " + node.pid());
+        }
+        for (String address : List.of(node.transport(), node.http(), node.sql())) {
+            if (!waitUntil(Duration.ofSeconds(5), () -> isFree(Address.parse(address)))) {
+                throw new IOException(address + ", which " + node.name()
+                        + " needs, is in use; stop what uses it, or choose other ports with --base-port");
+            }
+        }
+    }
+
+    /** Asks the nodes to stop, and kills those that do not, such as a paused one. */
+    static void stop(List<Member> nodes) throws IOException {
+        BooleanSupplier allEnded =
+                () -> nodes.stream().allMatch(node -> find(node).isEmpty());
+        nodes.forEach(node -> find(node).ifPresent(ProcessHandle::destroy));
+        if (!waitUntil(Duration.ofSeconds(20), allEnded)) {
+            nodes.forEach(node -> find(node).ifPresent(ProcessHandle::destroyForcibly));
+            if (!waitUntil(Duration.ofSeconds(20), allEnded)) {
+                throw new IOException("some nodes are still running after being killed");
+            }
+        }
+    }
+
+    static boolean waitUntil(Duration patience, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + patience.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadline > 0) {
+                return false;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+        }
+        return true;
+    }
+
+    private static boolean isFree(Address address) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(java.net.InetAddress.getByName(address.host()), address.port()));
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** The nodes share half of the memory. The rest is for the page cache and the clients. */
+    private static String defaultHeap(int nodes) {
+        long memoryMb =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        return Math.clamp(memoryMb / 2 / nodes, MIN_DEFAULT_HEAP_MB, MAX_DEFAULT_HEAP_MB) + "m";
+    }
+
+    /** Left alone, each JVM would take the whole machine for its collections. */
+    private static String gcThreads(int nodes) {
+        return "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 2, 8);
+    }
+}

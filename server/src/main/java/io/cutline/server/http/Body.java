@@ -1,0 +1,157 @@
+package io.cutline.server.http;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Client;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.zip.GZIPInputStream;
+
+/** One request's body, as it arrives. Closing it skips what is left, so that the next request can be read. */
+final class Body extends InputStream {
+    private static final int MAX_BYTES = 100 << 20;
+    private static final int STEP_BYTES = 64 << 10;
+    private static final Duration MAX_PAUSE = Duration.ofSeconds(60);
+
+    private enum State {
+        /** The client sends nothing until it is told to continue. */
+        WITHHELD,
+        ARRIVING,
+        ENDED,
+        /** The framing was wrong, so there is no telling where the next request starts. */
+        BROKEN
+    }
+
+    private final Client client;
+    private final HttpRequest head;
+    private ByteBuf piece = Unpooled.EMPTY_BUFFER;
+    private State state;
+
+    Body(Client client, HttpRequest head) {
+        this.client = client;
+        this.head = head;
+        if (head.decoderResult().isFailure()) {
+            state = State.BROKEN;
+        } else {
+            state = HttpUtil.is100ContinueExpected(head) ? State.WITHHELD : State.ARRIVING;
+        }
+    }
+
+    /** Whether another request can follow this one, read or not. */
+    boolean isSkippable() {
+        return state == State.ARRIVING || state == State.ENDED;
+    }
+
+    /** The whole body, inflated. Memory is charged as bytes come, so announcing a length ties nothing up. */
+    byte[] readWhole(Budget.Share memory) {
+        requireWithinLimit(HttpUtil.getContentLength(head, 0L));
+        try {
+            InputStream plain = inflated();
+            byte[] bytes = new byte[1024];
+            int size = 0;
+            int read;
+            while ((read = plain.read(bytes, size, Math.min(STEP_BYTES, bytes.length - size))) >= 0) {
+                size += read;
+                requireWithinLimit(size);
+                memory.grow(read);
+                if (size == bytes.length) {
+                    bytes = Arrays.copyOf(bytes, Math.min(2 * size, MAX_BYTES + 1));
+                }
+            }
+            plain.close();
+            return Arrays.copyOf(bytes, size);
+        } catch (IOException e) {
+            throw ErrorCode.BAD_REQUEST.error("cannot read the body: ", e.getMessage());
+        }
+    }
+
+    @Override
+    public int read() throws IOException {
+        return hasMore() ? piece.readUnsignedByte() : -1;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+        if (!hasMore()) {
+            return -1;
+        }
+        int count = Math.min(length, piece.readableBytes());
+        piece.readBytes(into, offset, count);
+        return count;
+    }
+
+    /** Waits, because gzip asks this to learn whether another member follows. */
+    @Override
+    public int available() throws IOException {
+        return hasMore() ? piece.readableBytes() : 0;
+    }
+
+    @Override
+    public void close() {
+        dropPiece();
+        while (state == State.ARRIVING) {
+            nextPiece();
+            dropPiece();
+        }
+    }
+
+    private InputStream inflated() throws IOException {
+        String encoding =
+                head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
+        return switch (encoding) {
+            case "identity" -> this;
+            case "gzip", "x-gzip" -> hasMore() ? new GZIPInputStream(this, STEP_BYTES) : this;
+            default ->
+                throw ErrorCode.BAD_REQUEST.error("content encoding [", encoding, "] is not supported; use gzip");
+        };
+    }
+
+    private boolean hasMore() throws IOException {
+        if (state == State.WITHHELD) {
+            client.send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            state = State.ARRIVING;
+        }
+        while (!piece.isReadable() && state == State.ARRIVING) {
+            dropPiece();
+            nextPiece();
+        }
+        if (state == State.BROKEN) {
+            throw new IOException("its chunks are malformed");
+        }
+        return piece.isReadable();
+    }
+
+    private void nextPiece() {
+        // Stays broken if the client goes, so that closing does not wait for it again.
+        state = State.BROKEN;
+        HttpContent content = (HttpContent) client.receive(MAX_PAUSE);
+        piece = content.content();
+        if (content.decoderResult().isSuccess()) {
+            state = content instanceof LastHttpContent ? State.ENDED : State.ARRIVING;
+        }
+    }
+
+    private void dropPiece() {
+        piece.release();
+        piece = Unpooled.EMPTY_BUFFER;
+    }
+
+    private static void requireWithinLimit(long bytes) {
+        if (bytes > MAX_BYTES) {
+            throw ErrorCode.TOO_LARGE.error("a body may be at most ", MAX_BYTES >> 20, " MB");
+        }
+    }
+}

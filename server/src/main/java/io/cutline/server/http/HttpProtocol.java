@@ -1,0 +1,91 @@
+package io.cutline.server.http;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Client;
+import io.cutline.server.net.ClientGone;
+import io.cutline.server.net.Protocol;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.ReferenceCountUtil;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers a connection's requests one after another, which keeps pipelined replies in order. */
+public final class HttpProtocol implements Protocol {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
+
+    private final Router router;
+    private final Budget budget;
+    private final MeterRegistry meters;
+
+    public HttpProtocol(Router router, Budget budget, MeterRegistry meters) {
+        this.router = router;
+        this.budget = budget;
+        this.meters = meters;
+    }
+
+    @Override
+    public List<ChannelHandler> codecs() {
+        return List.of(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10)));
+    }
+
+    @Override
+    public void serve(Client client) {
+        boolean open = true;
+        while (open) {
+            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
+            try (Body body = new Body(client, head)) {
+                open = exchange(client, head, body) && body.isSkippable();
+            } finally {
+                ReferenceCountUtil.release(head);
+            }
+        }
+    }
+
+    /** Answers one request, and says whether the connection can take another. */
+    private boolean exchange(Client client, HttpRequest head, Body body) {
+        Timer.Sample sample = Timer.start(meters);
+        Response response = new Response(client, head);
+        String routeName = "none";
+        boolean pretty = false;
+        try (Budget.Share memory = budget.newShare()) {
+            Target target = target(head);
+            pretty = !target.query().getOrDefault("pretty", "false").equals("false");
+            Router.Route route = router.find(head.method().name(), target.segments());
+            routeName = route.method() + " " + route.pattern();
+            Request request = new Request(route.bind(target), body.readWhole(memory), memory, client);
+            response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
+        } catch (ClientGone gone) {
+            throw gone;
+        } catch (RuntimeException | StackOverflowError e) {
+            CutlineException failure = CutlineException.of(e);
+            if (failure.code() == ErrorCode.INTERNAL) {
+                LOG.error("{} failed", routeName, e);
+            }
+            if (response.hasBegun()) {
+                return false;
+            }
+            response.send(Reply.error(failure), pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
+        }
+        sample.stop(meters.timer(
+                "cutline.http.requests", "route", routeName, "status", Integer.toString(response.status())));
+        return response.keepsAlive();
+    }
+
+    private static Target target(HttpRequest head) {
+        if (head.decoderResult().isFailure()) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "this is not a valid HTTP request: ",
+                    head.decoderResult().cause().getMessage());
+        }
+        return Target.parse(head.uri());
+    }
+}

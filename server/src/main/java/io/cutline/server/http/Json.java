@@ -1,0 +1,60 @@
+package io.cutline.server.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.util.List;
+
+/** The one configuration of Jackson. It is strict, since guessing at a client's meaning could give a wrong answer. */
+public final class Json {
+    public static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.CHARSET_DETECTION)
+                    .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(com.fasterxml.jackson.databind.cfg.JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
+
+    private Json() {}
+
+    public static ObjectNode object() {
+        return MAPPER.createObjectNode();
+    }
+
+    /** The node as an object, where an absent one is empty. */
+    public static ObjectNode asObject(JsonNode node, String name) {
+        if (node instanceof ObjectNode object) {
+            return object;
+        }
+        if (node.isMissingNode()) {
+            return object();
+        }
+        throw ErrorCode.BAD_REQUEST.error(name, " must be a JSON object");
+    }
+
+    /** Refuses keys that would otherwise be ignored in silence. */
+    public static void allowOnly(ObjectNode object, String name, String... keys) {
+        List<String> allowed = List.of(keys);
+        for (var property : object.properties()) {
+            if (!allowed.contains(property.getKey())) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "[", property.getKey(), "] is not supported in ", name, ", which may hold ", allowed);
+            }
+        }
+    }
+
+    /** The client's error for what a parser threw. Parsers here read from memory, so the fault is always the text's. */
+    public static CutlineException malformed(IOException failure) {
+        String reason =
+                failure instanceof JsonProcessingException json ? json.getOriginalMessage() : failure.getMessage();
+        return ErrorCode.MALFORMED_JSON.error("malformed JSON: ", reason);
+    }
+}

@@ -1,0 +1,38 @@
+package io.cutline.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.CutlineException;
+import java.io.IOException;
+
+/** An endpoint's answer. */
+public sealed interface Reply {
+    /** Writes a body while it is being sent. An early failure becomes an error reply, and a late one breaks the stream. */
+    interface Writer {
+        void write(JsonGenerator json) throws IOException;
+    }
+
+    record Streamed(int status, Writer body) implements Reply {}
+
+    record Text(String contentType, String body) implements Reply {}
+
+    static Reply of(int status, JsonNode body) {
+        return new Streamed(status, json -> json.writeTree(body));
+    }
+
+    static Reply acknowledged() {
+        return of(200, Json.object().put("acknowledged", true));
+    }
+
+    static Reply error(CutlineException failure) {
+        ObjectNode cause = Json.object().put("type", failure.code().restType()).put("reason", failure.getMessage());
+        ObjectNode error = cause.deepCopy().put("sqlstate", failure.code().sqlState());
+        if (failure instanceof DetailedError detailed) {
+            error.setAll(detailed.details());
+        }
+        error.putArray("root_cause").add(cause);
+        int status = failure.code().httpStatus();
+        return of(status, Json.object().<ObjectNode>set("error", error).put("status", status));
+    }
+}

@@ -1,0 +1,36 @@
+package io.cutline.server.http;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Client;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A request that has been read whole and matched to a route.
+ *
+ * @param params those of the query string, and the segments that the route's pattern names
+ * @param memory holds the body already. An endpoint adds what else it keeps in proportion to the body
+ */
+public record Request(Map<String, String> params, byte[] body, Budget.Share memory, Client client) {
+    public Optional<String> param(String name) {
+        return Optional.ofNullable(params.get(name));
+    }
+
+    /** A segment of the path, which is there because the route matched. */
+    public String segment(String name) {
+        return params.get("{" + name + "}");
+    }
+
+    /** The body as a tree, where no body is an empty object. */
+    public ObjectNode json() {
+        int treeBytesPerByte = 16;
+        memory.grow((long) treeBytesPerByte * body.length);
+        try {
+            return Json.asObject(Json.MAPPER.readTree(body), "the body");
+        } catch (IOException e) {
+            throw Json.malformed(e);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package io.cutline.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.server.net.Client;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/** Sends one reply. A short one goes out in one piece with its length, and a long one in chunks as it is written. */
+final class Response extends OutputStream {
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private final Client client;
+    private final HttpRequest request;
+    private HttpResponse head;
+    private ByteBuf pending = Unpooled.EMPTY_BUFFER;
+    private boolean begun;
+
+    Response(Client client, HttpRequest request) {
+        this.client = client;
+        this.request = request;
+    }
+
+    /** Whether bytes have left. Until then, a reply that failed can be replaced by sending another. */
+    boolean hasBegun() {
+        return begun;
+    }
+
+    /** Whether the client was told that the connection stays open. */
+    boolean keepsAlive() {
+        return HttpUtil.isKeepAlive(head);
+    }
+
+    int status() {
+        return head.status().code();
+    }
+
+    void send(Reply reply, boolean pretty, boolean keepAlive) {
+        pending = client.newBuffer();
+        try {
+            switch (reply) {
+                case Reply.Text(String contentType, String text) -> {
+                    head = head(200, contentType, keepAlive);
+                    write(text.getBytes(StandardCharsets.UTF_8));
+                }
+                case Reply.Streamed(int status, Reply.Writer body) -> {
+                    head = head(status, "application/json; charset=UTF-8", keepAlive);
+                    writeJson(body, pretty);
+                }
+            }
+            end();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            takePending().release();
+        }
+    }
+
+    @Override
+    public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+        if (pending.readableBytes() >= CHUNK_BYTES) {
+            sendChunk();
+        }
+        pending.writeBytes(bytes, offset, length);
+    }
+
+    /** Closes the generator only on success: closing completes the JSON, and a broken answer must not look whole. */
+    private void writeJson(Reply.Writer body, boolean pretty) throws IOException {
+        JsonGenerator json = Json.MAPPER.createGenerator(this);
+        if (pretty) {
+            json.useDefaultPrettyPrinter();
+        }
+        body.write(json);
+        if (pretty) {
+            json.writeRaw('\n');
+        }
+        json.close();
+    }
+
+    private HttpResponse head(int status, String contentType, boolean keepAlive) {
+        HttpResponse made = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
+        made.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        HttpUtil.setKeepAlive(made, keepAlive && speaksHttp11());
+        return made;
+    }
+
+    private boolean speaksHttp11() {
+        return request.protocolVersion().isKeepAliveDefault();
+    }
+
+    private void sendChunk() {
+        if (!begun) {
+            begun = true;
+            HttpUtil.setTransferEncodingChunked(head, speaksHttp11());
+            client.send(head);
+        }
+        client.send(new DefaultHttpContent(takePending()));
+        pending = client.newBuffer();
+    }
+
+    private void end() {
+        if (begun) {
+            client.send(new DefaultLastHttpContent(takePending()));
+            return;
+        }
+        HttpUtil.setContentLength(head, pending.readableBytes());
+        client.send(new DefaultFullHttpResponse(
+                head.protocolVersion(), head.status(), takePending(), head.headers(), EmptyHttpHeaders.INSTANCE));
+    }
+
+    private ByteBuf takePending() {
+        ByteBuf taken = pending;
+        pending = Unpooled.EMPTY_BUFFER;
+        return taken;
+    }
+}

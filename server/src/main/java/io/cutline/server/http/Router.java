@@ -1,0 +1,89 @@
+package io.cutline.server.http;
+
+import io.cutline.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** The table of endpoints. It is filled before the port opens, and only read afterwards. */
+public final class Router {
+    /** Parameters that any request may carry, because ignoring them changes no outcome. */
+    private static final Set<String> HARMLESS = Set.of(
+            "pretty", "human", "error_trace", "filter_path", "timeout", "master_timeout", "cluster_manager_timeout");
+
+    /** Runs on the client's own thread, and may block. */
+    public interface Endpoint {
+        Reply answer(Request request);
+    }
+
+    record Route(String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params) {
+        boolean matches(List<String> path) {
+            return path.size() == segments.size()
+                    && IntStream.range(0, path.size())
+                            .allMatch(i -> isVariable(segments.get(i))
+                                    || segments.get(i).equals(path.get(i)));
+        }
+
+        long variables() {
+            return segments.stream().filter(Route::isVariable).count();
+        }
+
+        /** The values for {@link Request#params}. */
+        Map<String, String> bind(Target target) {
+            for (String name : target.query().keySet()) {
+                if (!params.contains(name) && !HARMLESS.contains(name)) {
+                    throw ErrorCode.BAD_REQUEST.error(
+                            "parameter [", name, "] is not supported by ", method, " ", pattern);
+                }
+            }
+            Map<String, String> values = new HashMap<>(target.query());
+            for (int i = 0; i < segments.size(); i++) {
+                if (isVariable(segments.get(i))) {
+                    values.put(segments.get(i), target.segments().get(i));
+                }
+            }
+            return values;
+        }
+
+        private static boolean isVariable(String segment) {
+            return segment.startsWith("{");
+        }
+    }
+
+    private final List<Route> routes = new ArrayList<>();
+
+    /**
+     * @param methods with spaces between them. GET brings HEAD with it
+     * @param pattern such as {@code /{index}/_doc/{id}}. Where two patterns match, the one with fewer variables wins
+     * @param params what the query string may hold. Anything else is refused
+     */
+    public void add(String methods, String pattern, Endpoint endpoint, String... params) {
+        for (String method : methods.replace("GET", "GET HEAD").split(" ")) {
+            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params)));
+        }
+    }
+
+    Route find(String method, List<String> path) {
+        List<Route> matching =
+                routes.stream().filter(route -> route.matches(path)).toList();
+        long fewest = matching.stream()
+                .mapToLong(Route::variables)
+                .min()
+                .orElseThrow(
+                        () -> ErrorCode.BAD_REQUEST.error("no such endpoint: ", method, " /", String.join("/", path)));
+        List<Route> best =
+                matching.stream().filter(route -> route.variables() == fewest).toList();
+        return best.stream()
+                .filter(route -> route.method().equals(method))
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.METHOD_NOT_ALLOWED.error(
+                        best.getFirst().pattern(),
+                        " takes ",
+                        best.stream().map(Route::method).toList(),
+                        ", not ",
+                        method));
+    }
+}

@@ -1,0 +1,159 @@
+package io.cutline.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection, with blocking calls for its own thread. It holds a bounded number of bytes each way. */
+public final class Client {
+    public static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Client.class);
+    private static final Object END = new Object();
+    private static final int INBOX_BYTES = 256 << 10;
+    private static final int MESSAGE_OVERHEAD_BYTES = 512;
+    private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
+
+    private final SocketChannel channel;
+    private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
+    private final AtomicLong inboxBytes = new AtomicLong();
+    private volatile Runnable cancelWork = () -> {};
+    private ChannelFuture lastWrite;
+
+    /** Whether the connection's thread has ended. Used on the event loop only. */
+    private boolean finished;
+
+    Client(SocketChannel channel) {
+        this.channel = channel;
+        lastWrite = channel.newSucceededFuture();
+        channel.pipeline().addLast(new Receiver());
+    }
+
+    /** The next message, which the caller must release. Gives the client up if it stays silent for this long. */
+    public Object receive(Duration patience) {
+        Object message = poll(patience);
+        if (message == null || message == END) {
+            throw new ClientGone();
+        }
+        int weight = weight(message);
+        if (inboxBytes.getAndAdd(-weight) > INBOX_BYTES) {
+            channel.eventLoop().execute(this::throttle);
+        }
+        return message;
+    }
+
+    /** Takes a message over and starts to send it. It first waits for the one before, which is the back-pressure. */
+    public void send(Object message) {
+        if (!awaitLastWrite()) {
+            ReferenceCountUtil.release(message);
+            throw new ClientGone();
+        }
+        lastWrite = channel.writeAndFlush(message);
+    }
+
+    public ByteBuf newBuffer() {
+        return channel.alloc().buffer(4096);
+    }
+
+    /** Names what to run, on a network thread and perhaps many times, once the client has gone. */
+    public void whenGone(Runnable cancelWork) {
+        this.cancelWork = cancelWork;
+    }
+
+    void serve(Protocol protocol) {
+        try {
+            protocol.serve(this);
+        } catch (ClientGone _) {
+            LOG.debug("{} has gone", channel.remoteAddress());
+        } catch (RuntimeException e) {
+            LOG.error("dropping the connection from {}", channel.remoteAddress(), e);
+        } finally {
+            awaitLastWrite();
+            if (!channel.eventLoop().isShuttingDown()) {
+                channel.eventLoop().execute(this::finish);
+            }
+        }
+    }
+
+    /** Closing with input unread would reset the connection and could lose our last words, so it lingers. */
+    private void finish() {
+        finished = true;
+        inbox.forEach(ReferenceCountUtil::release);
+        inbox.clear();
+        if (channel.isActive()) {
+            channel.config().setAutoRead(true);
+            channel.shutdownOutput();
+            channel.eventLoop().schedule(() -> channel.close(), 2, TimeUnit.SECONDS);
+        }
+    }
+
+    private Object poll(Duration patience) {
+        try {
+            return inbox.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return END;
+        }
+    }
+
+    private boolean awaitLastWrite() {
+        return lastWrite.awaitUninterruptibly(MAX_WRITE_STALL.toMillis()) && lastWrite.isSuccess();
+    }
+
+    private void throttle() {
+        channel.config().setAutoRead(finished || inboxBytes.get() <= INBOX_BYTES);
+    }
+
+    /** A single try could come just before the work that it should stop. */
+    private void cancelUntilFinished() {
+        if (!finished) {
+            cancelWork.run();
+            channel.eventLoop().schedule(this::cancelUntilFinished, 100, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private static int weight(Object message) {
+        return MESSAGE_OVERHEAD_BYTES
+                + switch (message) {
+                    case ByteBuf bytes -> bytes.readableBytes();
+                    case ByteBufHolder holder -> holder.content().readableBytes();
+                    default -> 0;
+                };
+    }
+
+    private final class Receiver extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            if (finished) {
+                ReferenceCountUtil.release(message);
+                return;
+            }
+            inboxBytes.addAndGet(weight(message));
+            inbox.add(message);
+            throttle();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            inbox.add(END);
+            cancelUntilFinished();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.debug("the connection from {} broke", channel.remoteAddress(), cause);
+            context.close();
+        }
+    }
+}

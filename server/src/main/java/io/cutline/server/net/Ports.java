@@ -1,0 +1,68 @@
+package io.cutline.server.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+
+/** The ports that clients connect to. Their threads are apart from the transport's, so that clients cannot delay Raft. */
+public final class Ports implements AutoCloseable {
+    private static final int MAX_CLIENTS_PER_PORT = 8192;
+
+    private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
+            new DefaultThreadFactory("client-io", true),
+            NioIoHandler.newFactory());
+
+    /** Serves a protocol until {@link #close}, and returns the port, which is chosen here if the address has 0. */
+    public int listen(InetSocketAddress address, Protocol protocol, ThreadFactory threads) throws IOException {
+        Semaphore places = new Semaphore(MAX_CLIENTS_PER_PORT);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        if (!places.tryAcquire()) {
+                            channel.close();
+                            return;
+                        }
+                        channel.closeFuture().addListener(_ -> places.release());
+                        protocol.codecs().forEach(channel.pipeline()::addLast);
+                        Client client = new Client(channel);
+                        threads.newThread(() -> client.serve(protocol)).start();
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on %s:%d: %s"
+                            .formatted(
+                                    address.getHostString(),
+                                    address.getPort(),
+                                    bound.cause().getMessage()),
+                    bound.cause());
+        }
+        return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Stops listening and drops every client, which cancels its query. */
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

@@ -1,0 +1,93 @@
+package io.cutline.server.pg;
+
+import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing array of big-endian values and ASCII digits. A row is many tiny writes, which a ByteBuf would each check. */
+final class Bytes {
+    private static final VarHandle SHORTS = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final int FIRST_CAPACITY = 2048;
+    private static final int MAX_KEPT_CAPACITY = 128 << 10;
+
+    private byte[] array = new byte[FIRST_CAPACITY];
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    void int8(int value) {
+        int at = claim(1);
+        array[at] = (byte) value;
+    }
+
+    void int16(int value) {
+        int at = claim(2);
+        SHORTS.set(array, at, (short) value);
+    }
+
+    void int32(int value) {
+        setInt32(claim(4), value);
+    }
+
+    void setInt32(int at, int value) {
+        INTS.set(array, at, value);
+    }
+
+    void int64(long value) {
+        int at = claim(8);
+        LONGS.set(array, at, value);
+    }
+
+    void text(String value) {
+        byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+        int at = claim(encoded.length);
+        System.arraycopy(encoded, 0, array, at, encoded.length);
+    }
+
+    /** Text that ends with a zero byte, and so cannot hold one. */
+    void string(String value) {
+        text(value.replace('\0', '?'));
+        int8(0);
+    }
+
+    /** The last {@code width} decimal digits of a number that is not negative. */
+    void digits(long value, int width) {
+        int at = claim(width);
+        long rest = value;
+        for (int i = at + width - 1; i >= at; i--) {
+            array[i] = (byte) ('0' + rest % 10);
+            rest /= 10;
+        }
+    }
+
+    /** Forgets everything after the first {@code keep} bytes. */
+    void truncate(int keep) {
+        size = keep;
+    }
+
+    /** Empties this into a buffer. */
+    ByteBuf drainTo(ByteBuf buffer) {
+        buffer.writeBytes(array, 0, size);
+        size = 0;
+        if (array.length > MAX_KEPT_CAPACITY) {
+            array = new byte[FIRST_CAPACITY];
+        }
+        return buffer;
+    }
+
+    /** Takes the next bytes, and returns where they start. It may replace {@link #array}. */
+    private int claim(int length) {
+        if (array.length - size < length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), 2 * array.length));
+        }
+        size += length;
+        return size - length;
+    }
+}

@@ -1,0 +1,58 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.data.Batch;
+import io.cutline.sql.Result;
+import java.util.List;
+import java.util.Optional;
+
+/** A result, and how far into it the client has read. */
+final class Cursor implements AutoCloseable {
+    private static final Batch NO_ROWS = new Batch(0, List.of());
+
+    private final Result result;
+    private final Formats formats;
+    private Batch batch = NO_ROWS;
+    private int position;
+    private boolean ended;
+
+    Cursor(Result result, Formats formats) {
+        this.result = result;
+        this.formats = formats;
+    }
+
+    /**
+     * Sends rows, and then the command's tag, or word that it stopped at the limit.
+     *
+     * @param checkpoint runs before each wait for rows, and may throw
+     */
+    void send(Output out, long limit, Runnable checkpoint) {
+        long sent = 0;
+        while (sent < limit && hasRows(checkpoint)) {
+            int count = (int) Math.min(batch.rows() - position, limit - sent);
+            out.dataRows(batch, position, position + count, formats);
+            position += count;
+            sent += count;
+        }
+        if (ended) {
+            out.commandComplete(result.tag(sent));
+        } else {
+            out.signal(Output.Signal.PORTAL_SUSPENDED);
+        }
+    }
+
+    @Override
+    public void close() {
+        result.close();
+    }
+
+    private boolean hasRows(Runnable checkpoint) {
+        while (position == batch.rows() && !ended) {
+            checkpoint.run();
+            Optional<Batch> next = result.next();
+            ended = next.isEmpty();
+            batch = next.orElse(NO_ROWS);
+            position = 0;
+        }
+        return !ended;
+    }
+}

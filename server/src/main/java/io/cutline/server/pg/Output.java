@@ -1,0 +1,191 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
+import io.cutline.server.net.Client;
+import io.cutline.sql.Session;
+import io.cutline.sql.parse.SqlException;
+import java.util.List;
+
+/** The messages to the client. They gather until {@link #flush}, so that a small answer is one packet. */
+final class Output {
+    private static final int CHUNK_BYTES = 60 << 10;
+
+    private final Client client;
+    private final Bytes bytes = new Bytes();
+
+    /** The size without the message that is being written, which an error may cut short. */
+    private int wholeBytes;
+
+    /** The messages that are only a type. */
+    enum Signal {
+        PARSE_COMPLETE('1'),
+        BIND_COMPLETE('2'),
+        CLOSE_COMPLETE('3'),
+        NO_DATA('n'),
+        PORTAL_SUSPENDED('s'),
+        EMPTY_QUERY('I');
+
+        private final char type;
+
+        Signal(char type) {
+            this.type = type;
+        }
+    }
+
+    Output(Client client) {
+        this.client = client;
+    }
+
+    void signal(Signal signal) {
+        begin(signal.type);
+        end();
+    }
+
+    /** The answer to a request for SSL or GSS. It is a bare byte. */
+    void refuseEncryption() {
+        bytes.int8('N');
+        flush();
+    }
+
+    /** Says that we speak 3.0, and which options of the protocol we do not know. */
+    void negotiateVersion(int version, List<String> unknownOptions) {
+        begin('v');
+        bytes.int32(version);
+        bytes.int32(unknownOptions.size());
+        unknownOptions.forEach(bytes::string);
+        end();
+    }
+
+    void authenticated(CancelKey key) {
+        begin('R');
+        bytes.int32(0);
+        end();
+        begin('K');
+        bytes.int32(key.process());
+        bytes.int32(key.secret());
+        end();
+    }
+
+    void parameterStatus(String name, String value) {
+        begin('S');
+        bytes.string(name);
+        bytes.string(value);
+        end();
+    }
+
+    void ready(Session.Status status) {
+        begin('Z');
+        bytes.int8(
+                switch (status) {
+                    case IDLE -> 'I';
+                    case IN_TRANSACTION -> 'T';
+                    case FAILED -> 'E';
+                });
+        end();
+        flush();
+    }
+
+    void parameterDescription(List<PgType> types) {
+        begin('t');
+        bytes.int16(types.size());
+        types.forEach(type -> bytes.int32(type.oid()));
+        end();
+    }
+
+    void rowDescription(List<Column> columns, Formats formats) {
+        begin('T');
+        bytes.int16(columns.size());
+        for (int i = 0; i < columns.size(); i++) {
+            PgType type = PgType.of(columns.get(i).type());
+            bytes.string(columns.get(i).name());
+            // No table and no column number. Given those, pgjdbc would query the catalog about them.
+            bytes.int32(0);
+            bytes.int16(0);
+            bytes.int32(type.oid());
+            bytes.int16(type.length());
+            bytes.int32(-1);
+            bytes.int16(formats.isBinary(i) ? 1 : 0);
+        }
+        end();
+    }
+
+    void dataRows(Batch batch, int from, int to, Formats formats) {
+        Vector[] columns = batch.columns().toArray(Vector[]::new);
+        for (int row = from; row < to; row++) {
+            begin('D');
+            bytes.int16(columns.length);
+            for (int i = 0; i < columns.length; i++) {
+                value(columns[i], row, formats.isBinary(i));
+            }
+            end();
+        }
+    }
+
+    void commandComplete(String tag) {
+        begin('C');
+        bytes.string(tag);
+        end();
+    }
+
+    /**
+     * Goes out at once, since the client's Flush is among the messages skipped after an error.
+     *
+     * @param sql the text that a position would point into
+     */
+    void error(String severity, CutlineException failure, String sql) {
+        bytes.truncate(wholeBytes);
+        begin('E');
+        field('S', severity);
+        field('V', severity);
+        field('C', failure.code().sqlState());
+        field('M', failure.getMessage());
+        if (failure instanceof SqlException located) {
+            field('P', Integer.toString(located.position(sql)));
+            located.hint().ifPresent(hint -> field('H', hint));
+        }
+        bytes.int8(0);
+        end();
+        flush();
+    }
+
+    void flush() {
+        wholeBytes = 0;
+        if (bytes.size() > 0) {
+            client.send(bytes.drainTo(client.newBuffer()));
+        }
+    }
+
+    private void value(Vector column, int row, boolean binary) {
+        bytes.int32(-1);
+        if (!column.isNull(row)) {
+            int start = bytes.size();
+            if (binary) {
+                BinaryValues.write(bytes, column, row);
+            } else {
+                TextValues.write(bytes, column, row);
+            }
+            bytes.setInt32(start - Integer.BYTES, bytes.size() - start);
+        }
+    }
+
+    private void field(char code, String value) {
+        bytes.int8(code);
+        bytes.string(value);
+    }
+
+    private void begin(char type) {
+        bytes.int8(type);
+        bytes.int32(0);
+    }
+
+    private void end() {
+        bytes.setInt32(wholeBytes + 1, bytes.size() - wholeBytes - 1);
+        wholeBytes = bytes.size();
+        if (wholeBytes >= CHUNK_BYTES) {
+            flush();
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Interval;
+import io.cutline.core.expr.value.TextFormat;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads the values of a Bind message, boxed as {@link Type} describes. */
+final class Parameters {
+    private Parameters() {}
+
+    static List<Object> read(Message bind, List<PgType> types) {
+        Formats formats = bind.formats();
+        int count = bind.uint16();
+        if (count != types.size()) {
+            throw ErrorCode.PROTOCOL_VIOLATION.error(
+                    "bind message supplies ", count, " parameters, but the statement requires ", types.size());
+        }
+        formats.requireFor(count, "parameters");
+        List<Object> values = new ArrayList<>(count);
+        for (int i = 0; i < count; i++) {
+            int length = bind.int32();
+            if (length == -1) {
+                values.add(null);
+            } else if (formats.isBinary(i)) {
+                values.add(binary(types.get(i), bind.bytes(length)));
+            } else {
+                values.add(text(types.get(i), Message.utf8(bind.bytes(length))));
+            }
+        }
+        return values;
+    }
+
+    private static Object text(PgType type, String text) {
+        Object value = TextFormat.parse(type.type(), text);
+        return type == PgType.FLOAT4 ? narrowed((Double) value) : value;
+    }
+
+    private static double narrowed(double value) {
+        float narrow = (float) value;
+        if (Float.isInfinite(narrow) && Double.isFinite(value)) {
+            throw ErrorCode.OUT_OF_RANGE.error(value, " is out of range for type real");
+        }
+        return narrow;
+    }
+
+    private static Object binary(PgType type, ByteBuffer bytes) {
+        if (type.length() > 0 && bytes.remaining() != type.length()) {
+            throw ErrorCode.INVALID_BINARY.error(
+                    "incorrect binary data format for a parameter of type ",
+                    type.type().sqlName());
+        }
+        return switch (type) {
+            case BOOL -> Boolean.valueOf(bytes.get() != 0);
+            case INT2 -> Long.valueOf(bytes.getShort());
+            case INT4 -> Long.valueOf(bytes.getInt());
+            case OID -> Long.valueOf(Integer.toUnsignedLong(bytes.getInt()));
+            case INT8 -> Long.valueOf(bytes.getLong());
+            case FLOAT4 -> Double.valueOf(bytes.getFloat());
+            case FLOAT8 -> Double.valueOf(bytes.getDouble());
+            case NUMERIC -> BinaryNumeric.read(bytes);
+            case TEXT, VARCHAR, BPCHAR, NAME -> Message.utf8(bytes);
+            case DATE -> since1970(bytes.getInt(), PgType.EPOCH_DAYS, Integer.MAX_VALUE);
+            case TIMESTAMP, TIMESTAMPTZ -> since1970(bytes.getLong(), PgType.EPOCH_MICROS, Long.MAX_VALUE);
+            case INTERVAL -> new Interval(bytes.getInt(12), bytes.getInt(8), bytes.getLong(0));
+        };
+    }
+
+    /** The largest and the smallest value stand for the infinities, which we do not have. */
+    private static Long since1970(long since2000, long offset, long largest) {
+        if (since2000 >= largest - offset || since2000 < -largest) {
+            throw ErrorCode.DATETIME_OVERFLOW.error("date or timestamp out of range");
+        }
+        return since2000 + offset;
+    }
+}

@@ -1,0 +1,92 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Client;
+import io.cutline.server.net.Protocol;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Reads what a new connection asks for: a session, or the cancelling of another connection's query. */
+public final class PgProtocol implements Protocol {
+    private static final int VERSION_3_0 = 3 << 16;
+    private static final int CANCEL_REQUEST = 1234 << 16 | 5678;
+    private static final int SSL_REQUEST = 1234 << 16 | 5679;
+    private static final int GSS_REQUEST = 1234 << 16 | 5680;
+    private static final int MAX_GREETING_BYTES = 10_000;
+
+    private final Sessions sessions;
+    private final Budget budget;
+    private final Map<CancelKey, Conversation> conversations = new ConcurrentHashMap<>();
+    private final AtomicInteger lastProcess = new AtomicInteger();
+    private final SecureRandom secrets = new SecureRandom();
+
+    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters) {
+        this.sessions = sessions;
+        this.budget = budget;
+        meters.gaugeMapSize("cutline.sql.connections", List.of(), conversations);
+    }
+
+    @Override
+    public void serve(Client client) {
+        Output out = new Output(client);
+        try (Input in = new Input(client, budget.newShare())) {
+            Message greeting = in.message(MAX_GREETING_BYTES);
+            int code = greeting.int32();
+            while (code == SSL_REQUEST || code == GSS_REQUEST) {
+                out.refuseEncryption();
+                greeting = in.message(MAX_GREETING_BYTES);
+                code = greeting.int32();
+            }
+            if (code == CANCEL_REQUEST) {
+                CancelKey key = new CancelKey(greeting.int32(), greeting.int32());
+                Optional.ofNullable(conversations.get(key)).ifPresent(Conversation::cancel);
+            } else {
+                converse(client, in, out, settings(code, greeting, out));
+            }
+        } catch (CutlineException e) {
+            out.error("FATAL", e, "");
+        }
+    }
+
+    private static Map<String, String> settings(int version, Message greeting, Output out) {
+        if (version >> 16 != 3) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "unsupported frontend protocol ", version >>> 16, ".", version & 0xFFFF, ": server supports 3.0");
+        }
+        Map<String, String> settings = new LinkedHashMap<>();
+        for (String name = greeting.string(); !name.isEmpty(); name = greeting.string()) {
+            settings.put(name, greeting.string());
+        }
+        List<String> extensions = settings.keySet().stream()
+                .filter(name -> name.startsWith("_pq_."))
+                .toList();
+        if (version != VERSION_3_0 || !extensions.isEmpty()) {
+            out.negotiateVersion(VERSION_3_0, extensions);
+            extensions.forEach(settings::remove);
+        }
+        return settings;
+    }
+
+    private void converse(Client client, Input in, Output out, Map<String, String> settings) {
+        CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
+        try (Session session = sessions.open(settings)) {
+            Conversation conversation = new Conversation(session, in, out);
+            conversations.put(key, conversation);
+            client.whenGone(conversation::cancel);
+            out.authenticated(key);
+            conversation.run();
+        } finally {
+            conversations.remove(key);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import java.util.Arrays;
+import java.util.Optional;
+
+/** The types that may be named on the wire, each with the SQL type that it is read as. Results use the first of each. */
+enum PgType {
+    BOOL(16, 1, Type.BOOLEAN),
+    INT2(21, 2, Type.SMALLINT),
+    INT4(23, 4, Type.INTEGER),
+    INT8(20, 8, Type.BIGINT),
+    NUMERIC(1700, -1, Type.NUMERIC),
+    FLOAT8(701, 8, Type.DOUBLE),
+    TEXT(25, -1, Type.TEXT),
+    DATE(1082, 4, Type.DATE),
+    TIMESTAMP(1114, 8, Type.TIMESTAMP),
+    TIMESTAMPTZ(1184, 8, Type.TIMESTAMPTZ),
+    INTERVAL(1186, 16, Type.INTERVAL),
+    FLOAT4(700, 4, Type.DOUBLE),
+    OID(26, 4, Type.BIGINT),
+    VARCHAR(1043, -1, Type.TEXT),
+    BPCHAR(1042, -1, Type.TEXT),
+    NAME(19, -1, Type.TEXT);
+
+    /** Binary dates and timestamps count from 2000. */
+    static final long EPOCH_DAYS = 10_957;
+
+    static final long EPOCH_MICROS = EPOCH_DAYS * 86_400_000_000L;
+
+    private static final int UNKNOWN_OID = 705;
+
+    private final int oid;
+    private final int length;
+    private final Type type;
+
+    PgType(int oid, int length, Type type) {
+        this.oid = oid;
+        this.length = length;
+        this.type = type;
+    }
+
+    /** Empty if the client leaves the type to us. */
+    static Optional<PgType> declared(int oid) {
+        if (oid == 0 || oid == UNKNOWN_OID) {
+            return Optional.empty();
+        }
+        return Optional.of(Arrays.stream(values())
+                .filter(candidate -> candidate.oid == oid)
+                .findFirst()
+                .orElseThrow(
+                        () -> ErrorCode.UNSUPPORTED.error("the parameter type with OID ", oid, " is not supported")));
+    }
+
+    static PgType of(Type type) {
+        for (PgType candidate : values()) {
+            if (candidate.type == type) {
+                return candidate;
+            }
+        }
+        return TEXT;
+    }
+
+    int oid() {
+        return oid;
+    }
+
+    /** Of the binary form, or -1 if it varies. */
+    int length() {
+        return length;
+    }
+
+    Type type() {
+        return type;
+    }
+}

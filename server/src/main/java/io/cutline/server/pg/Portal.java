@@ -1,0 +1,48 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import java.util.List;
+
+/** A statement with its values. It starts to run at its first Execute. */
+final class Portal implements AutoCloseable {
+    private final Statement statement;
+    private final List<Object> values;
+    private final Formats formats;
+    private Cursor cursor;
+
+    Portal(Statement statement, List<Object> values, Formats formats) {
+        this.statement = statement;
+        this.values = values;
+        this.formats = formats;
+    }
+
+    Statement statement() {
+        return statement;
+    }
+
+    Formats formats() {
+        return formats;
+    }
+
+    Cursor cursor(Session session) {
+        if (cursor == null) {
+            Result result = session.execute(statement.prepared(), values);
+            // The client would decode the rows by the description that it already has.
+            if (!result.columns().equals(statement.columns())) {
+                result.close();
+                throw ErrorCode.UNSUPPORTED.error("cached plan must not change result type");
+            }
+            cursor = new Cursor(result, formats);
+        }
+        return cursor;
+    }
+
+    @Override
+    public void close() {
+        if (cursor != null) {
+            cursor.close();
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.Session;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A prepared statement, with what the protocol must remember of it. It is a {@link Prepared} so that the session can
+ * keep it by name, where DEALLOCATE finds it.
+ *
+ * @param wireTypes as the client declared them, which it expects to be told back and uses for binary values
+ */
+record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implements Prepared {
+    static Statement prepare(Session session, String sql, List<Optional<PgType>> declared) {
+        Prepared prepared = session.prepare(
+                sql,
+                declared.stream()
+                        .map(type -> type.map(PgType::type).orElse(null))
+                        .toList());
+        List<Type> types = prepared.parameterTypes();
+        List<PgType> wireTypes = new ArrayList<>();
+        for (int i = 0; i < Math.max(types.size(), declared.size()); i++) {
+            PgType inferred = PgType.of(i < types.size() ? types.get(i) : Type.TEXT);
+            wireTypes.add(i < declared.size() ? declared.get(i).orElse(inferred) : inferred);
+        }
+        return new Statement(prepared, sql, wireTypes);
+    }
+
+    @Override
+    public List<Type> parameterTypes() {
+        return prepared.parameterTypes();
+    }
+
+    @Override
+    public Optional<List<Column>> columns() {
+        return prepared.columns();
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return prepared.isEmpty();
+    }
+}

@@ -1,0 +1,124 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.TextFormat;
+import java.time.LocalDate;
+
+/** Writes what {@link TextFormat#format} gives, without making a string for the common values. */
+final class TextValues {
+    private static final long MICROS_PER_DAY = 86_400_000_000L;
+    private static final long FIRST_PLAIN_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+    private static final long LAST_PLAIN_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
+
+    private TextValues() {}
+
+    static void write(Bytes out, Vector column, int row) {
+        boolean written = switch (column) {
+            case LongVector longs -> writeLong(out, longs.type(), longs.values()[row]);
+            case DoubleVector doubles -> writeShortDouble(out, doubles.values()[row]);
+            case ObjectVector objects -> {
+                if (objects.values()[row] instanceof String text) {
+                    out.text(text);
+                    yield true;
+                }
+                yield false;
+            }
+        };
+        if (!written) {
+            out.text(TextFormat.format(column.type(), column.get(row)));
+        }
+    }
+
+    private static boolean writeLong(Bytes out, Type type, long value) {
+        return switch (type) {
+            case BOOLEAN -> {
+                out.int8(value != 0 ? 't' : 'f');
+                yield true;
+            }
+            case DATE -> writeDate(out, value);
+            case TIMESTAMP, TIMESTAMPTZ -> writeTimestamp(out, value, type == Type.TIMESTAMPTZ);
+            default -> writeInteger(out, value);
+        };
+    }
+
+    private static boolean writeInteger(Bytes out, long value) {
+        if (value == Long.MIN_VALUE) {
+            return false;
+        }
+        if (value < 0) {
+            out.int8('-');
+        }
+        long magnitude = Math.abs(value);
+        int width = 1;
+        for (long bound = 10; width < 19 && magnitude >= bound; bound *= 10) {
+            width++;
+        }
+        out.digits(magnitude, width);
+        return true;
+    }
+
+    /** A decimal of up to 15 digits that reads back as the same double is that double's shortest form. */
+    private static boolean writeShortDouble(Bytes out, double value) {
+        double magnitude = Math.abs(value);
+        long tenThousandths = Math.round(magnitude * 1e4);
+        if (tenThousandths == 0 || magnitude >= 1e11 || tenThousandths / 1e4 != magnitude) {
+            return false;
+        }
+        if (value < 0) {
+            out.int8('-');
+        }
+        writeInteger(out, tenThousandths / 10_000);
+        writeFraction(out, tenThousandths % 10_000, 4);
+        return true;
+    }
+
+    private static boolean writeDate(Bytes out, long epochDay) {
+        if (epochDay < FIRST_PLAIN_DAY || epochDay > LAST_PLAIN_DAY) {
+            return false;
+        }
+        LocalDate date = LocalDate.ofEpochDay(epochDay);
+        out.digits(date.getYear(), 4);
+        writePair(out, '-', date.getMonthValue());
+        writePair(out, '-', date.getDayOfMonth());
+        return true;
+    }
+
+    private static boolean writeTimestamp(Bytes out, long micros, boolean withZone) {
+        if (!writeDate(out, Math.floorDiv(micros, MICROS_PER_DAY))) {
+            return false;
+        }
+        long microOfDay = Math.floorMod(micros, MICROS_PER_DAY);
+        long second = microOfDay / 1_000_000;
+        writePair(out, ' ', second / 3600);
+        writePair(out, ':', second / 60 % 60);
+        writePair(out, ':', second % 60);
+        writeFraction(out, microOfDay % 1_000_000, 6);
+        if (withZone) {
+            writePair(out, '+', 0);
+        }
+        return true;
+    }
+
+    private static void writePair(Bytes out, char before, long value) {
+        out.int8(before);
+        out.digits(value, 2);
+    }
+
+    /** The digits after a point, without trailing zeros, or nothing if all are zero. */
+    private static void writeFraction(Bytes out, long fraction, int places) {
+        if (fraction == 0) {
+            return;
+        }
+        long digits = fraction;
+        int width = places;
+        for (; digits % 10 == 0; digits /= 10) {
+            width--;
+        }
+        out.int8('.');
+        out.digits(digits, width);
+    }
+}

@@ -1,0 +1,161 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.http.Json;
+import io.cutline.server.net.Budget;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Cuts NDJSON into items, parsing the action lines only.
+ *
+ * <p>A fault fails its item alone, with one exception. After a line that names no action, there is no telling a
+ * source from an action, and a source taken for one could delete a document. Then the whole request is refused.
+ */
+final class BulkParser {
+    /** Roughly what the objects for an item and its result weigh. */
+    private static final int ITEM_OVERHEAD_BYTES = 256;
+
+    private final byte[] body;
+    private final String defaultIndex;
+    private int lineStart;
+    private int lineEnd = -1;
+    private int lineNumber;
+
+    private BulkParser(byte[] body, String defaultIndex) {
+        this.body = body;
+        this.defaultIndex = defaultIndex;
+    }
+
+    /** @param defaultIndex for actions that name none. May be null */
+    static List<BulkItem> parse(byte[] body, String defaultIndex, Budget.Share memory) {
+        BulkParser parser = new BulkParser(body, defaultIndex);
+        List<BulkItem> items = new ArrayList<>();
+        while (parser.nextLine()) {
+            if (!parser.lineIsBlank()) {
+                memory.grow(ITEM_OVERHEAD_BYTES);
+                items.add(parser.item());
+            }
+        }
+        if (items.isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error("the bulk request holds no actions");
+        }
+        return items;
+    }
+
+    private BulkItem item() {
+        try (JsonParser line = Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
+            String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
+            Action action = Action.labelled(label).orElseThrow(this::noAction);
+            boolean hasSource = action != Action.DELETE && nextLine();
+            return item(action, line, hasSource ? lineBytes() : new byte[0]);
+        } catch (IOException _) {
+            throw noAction();
+        }
+    }
+
+    private BulkItem item(Action action, JsonParser line, byte[] source) {
+        Header header = new Header(defaultIndex);
+        try {
+            header.read(line);
+            if (action != Action.DELETE && source.length == 0) {
+                throw ErrorCode.BAD_REQUEST.error(action.label(), " must be followed by a line with a document");
+            }
+            return new BulkItem.Valid(
+                    action, header.index, action.toWrite(Optional.ofNullable(header.id), source, header.expected()));
+        } catch (CutlineException e) {
+            return new BulkItem.Invalid(
+                    action, header.index, header.id, new WriteResult.Failed(e.code(), e.getMessage()));
+        }
+    }
+
+    private CutlineException noAction() {
+        return ErrorCode.BAD_REQUEST.error(
+                "line ", lineNumber, " should name an action (index, create, update or delete); nothing was applied");
+    }
+
+    private boolean nextLine() {
+        lineStart = lineEnd + 1;
+        int end = lineStart;
+        while (end < body.length && body[end] != '\n') {
+            end++;
+        }
+        lineEnd = end;
+        lineNumber++;
+        return lineStart < body.length;
+    }
+
+    private boolean lineIsBlank() {
+        for (int i = lineStart; i < lineEnd; i++) {
+            if (!Character.isWhitespace(body[i])) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private byte[] lineBytes() {
+        boolean endsInReturn = lineEnd > lineStart && body[lineEnd - 1] == '\r';
+        return Arrays.copyOfRange(body, lineStart, endsInReturn ? lineEnd - 1 : lineEnd);
+    }
+
+    /** What an action line says, kept as it is read so that a failure can still name its document. */
+    private static final class Header {
+        private String index;
+        private String id;
+        private String ifSeqNo;
+        private String ifTerm;
+
+        Header(String defaultIndex) {
+            index = defaultIndex;
+        }
+
+        void read(JsonParser line) {
+            try {
+                if (line.nextToken() != JsonToken.START_OBJECT) {
+                    throw ErrorCode.BAD_REQUEST.error("an action's value must be a JSON object");
+                }
+                for (String key = line.nextFieldName(); key != null; key = line.nextFieldName()) {
+                    if (!line.nextToken().isScalarValue()) {
+                        throw ErrorCode.BAD_REQUEST.error("[", key, "] must be a string or a number");
+                    }
+                    if (line.currentToken() != JsonToken.VALUE_NULL) {
+                        set(key, line.getText());
+                    }
+                }
+                if (line.nextToken() != JsonToken.END_OBJECT || line.nextToken() != null) {
+                    throw ErrorCode.BAD_REQUEST.error("an action line must hold one action and nothing else");
+                }
+            } catch (IOException e) {
+                throw Json.malformed(e);
+            }
+            if (index == null) {
+                throw ErrorCode.BAD_REQUEST.error("the action names no _index");
+            }
+        }
+
+        Optional<Write.Expected> expected() {
+            return Action.expected(Optional.ofNullable(ifSeqNo), Optional.ofNullable(ifTerm));
+        }
+
+        private void set(String key, String value) {
+            switch (key) {
+                case "_index" -> index = value;
+                case "_id" -> id = value;
+                case "if_seq_no" -> ifSeqNo = value;
+                case "if_primary_term" -> ifTerm = value;
+                // There is only one type, and an update is atomic in its shard, so it has no conflict to retry.
+                case "_type", "retry_on_conflict" -> {}
+                default -> throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in an action");
+            }
+        }
+    }
+}

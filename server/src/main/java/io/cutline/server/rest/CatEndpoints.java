@@ -1,0 +1,125 @@
+package io.cutline.server.rest;
+
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Tables of shards, nodes and indices. */
+public final class CatEndpoints {
+    private final Admin admin;
+
+    public CatEndpoints(Admin admin) {
+        this.admin = admin;
+    }
+
+    public void addTo(Router router) {
+        router.add("GET", "/_cat/shards", this::shards, CatTable.PARAMS);
+        router.add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
+        router.add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
+        router.add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
+    }
+
+    private Reply shards(Request request) {
+        Health health = admin.health().join();
+        String only = request.segment("index");
+        if (only != null && health.state().index(only).isEmpty()) {
+            throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
+        }
+        CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node");
+        for (Health.Copy copy : health.copies()) {
+            if (only == null || only.equals(copy.index())) {
+                Object docs = copy.docs().isPresent() ? copy.docs().getAsLong() : null;
+                table.add(
+                        copy.index(),
+                        copy.shard(),
+                        copy.leader() ? "p" : "r",
+                        copy.state(),
+                        docs,
+                        copy.node().orElse(null));
+            }
+        }
+        return table.toReply(request);
+    }
+
+    /** One node both leads the metadata and assembles cuts. The other two columns are the conventional names for that. */
+    private Reply nodes(Request request) {
+        Health health = admin.health().join();
+        CatTable table = new CatTable(
+                "name",
+                "state",
+                "http",
+                "sql",
+                "transport",
+                "copies",
+                "leads",
+                "metadata_leader",
+                "cut_assembler",
+                "master",
+                "cluster_manager");
+        for (NodeInfo node : new TreeMap<>(health.state().nodes()).values()) {
+            Optional<String> name = Optional.of(node.name());
+            List<Health.Copy> copies = health.copies().stream()
+                    .filter(copy -> copy.node().equals(name))
+                    .toList();
+            long leads = copies.stream().filter(Health.Copy::leader).count();
+            boolean leader = health.metadataLeader().equals(name);
+            String mark = leader ? "*" : "-";
+            table.add(
+                    node.name(),
+                    state(health, node),
+                    node.http(),
+                    node.sql(),
+                    node.transport(),
+                    copies.size(),
+                    leads,
+                    leader,
+                    leader,
+                    mark,
+                    mark);
+        }
+        return table.toReply(request);
+    }
+
+    private Reply indices(Request request) {
+        Health health = admin.health().join();
+        CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
+        for (IndexInfo index : new TreeMap<>(health.state().indices()).values()) {
+            List<Health.Copy> copies = health.copies().stream()
+                    .filter(copy -> copy.index().equals(index.name()))
+                    .toList();
+            List<Health.Copy> leaders =
+                    copies.stream().filter(Health.Copy::leader).toList();
+            boolean led = leaders.size() >= index.settings().shards();
+            boolean whole = copies.stream()
+                    .allMatch(copy ->
+                            copy.state() == Health.CopyState.STARTED || copy.state() == Health.CopyState.RELOCATING);
+            String color = whole ? "green" : "yellow";
+            Object docs = led
+                    ? leaders.stream().mapToLong(copy -> copy.docs().orElse(0)).sum()
+                    : null;
+            table.add(
+                    led ? color : "red",
+                    index.name(),
+                    index.uuid(),
+                    index.settings().shards(),
+                    index.settings().replicas(),
+                    docs);
+        }
+        return table.toReply(request);
+    }
+
+    private static String state(Health health, NodeInfo node) {
+        if (!health.answering().contains(node.name())) {
+            return "down";
+        }
+        return node.draining() ? "draining" : "up";
+    }
+}

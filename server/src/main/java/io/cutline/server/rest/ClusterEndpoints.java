@@ -1,0 +1,117 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.Health.CopyState;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The node's identity, the cluster's health, and upkeep of nodes. */
+public final class ClusterEndpoints {
+    private static final String CLUSTER_NAME = "cutline";
+    private static final String VERSION = "0.1.0";
+
+    /** Shippers choose their dialect by {@code version.number}. This is the one whose conventions we follow. */
+    private static final String REST_DIALECT = "7.10.2";
+
+    private final String nodeName;
+    private final Supplier<Optional<UUID>> clusterId;
+    private final Admin admin;
+
+    public ClusterEndpoints(String nodeName, Supplier<Optional<UUID>> clusterId, Admin admin) {
+        this.nodeName = nodeName;
+        this.clusterId = clusterId;
+        this.admin = admin;
+    }
+
+    public void addTo(Router router) {
+        router.add("GET", "/", _ -> identity());
+        router.add("GET", "/_cluster/health", this::health, "wait_for_status");
+        router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));
+        router.add("DELETE", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), false)));
+        router.add("DELETE", "/_nodes/{node}", request -> done(admin.forgetNode(request.segment("node"))));
+    }
+
+    private Reply identity() {
+        ObjectNode json = Json.object()
+                .put("name", nodeName)
+                .put("cluster_name", CLUSTER_NAME)
+                .put("cluster_uuid", clusterId.get().map(UUID::toString).orElse("_na_"));
+        json.putObject("version")
+                .put("distribution", "cutline")
+                .put("cutline_version", VERSION)
+                .put("number", REST_DIALECT)
+                .put("build_type", "source")
+                .put("build_hash", "unknown")
+                .put("build_date", "unknown")
+                .put("build_snapshot", false)
+                .put("lucene_version", org.apache.lucene.util.Version.LATEST.toString())
+                .put("minimum_wire_compatibility_version", REST_DIALECT)
+                .put("minimum_index_compatibility_version", REST_DIALECT);
+        return Reply.of(200, json.put("tagline", "Exact joins at a consistent cut"));
+    }
+
+    private Reply health(Request request) {
+        Health.Status wanted =
+                request.param("wait_for_status").map(ClusterEndpoints::status).orElse(Health.Status.RED);
+        Duration timeout = TimeValue.parse("timeout", request.param("timeout").orElse("30s"));
+        Health health = admin.awaitHealth(wanted, timeout).join();
+        boolean timedOut = !health.status().isAtLeast(wanted);
+        long active = count(health, CopyState.STARTED) + count(health, CopyState.RELOCATING);
+        ObjectNode json = Json.object()
+                .put("cluster_name", CLUSTER_NAME)
+                .put("status", health.status().name().toLowerCase(Locale.ROOT))
+                .put("timed_out", timedOut)
+                .put("joined", health.state().nodes().containsKey(nodeName))
+                .put("number_of_nodes", health.answering().size())
+                .put("number_of_data_nodes", health.answering().size())
+                .put("discovered_master", health.metadataLeader().isPresent())
+                .put("discovered_cluster_manager", health.metadataLeader().isPresent())
+                .put(
+                        "active_primary_shards",
+                        health.copies().stream().filter(Health.Copy::leader).count())
+                .put("active_shards", active)
+                .put("relocating_shards", count(health, CopyState.RELOCATING))
+                .put("initializing_shards", count(health, CopyState.INITIALIZING))
+                .put("unassigned_shards", count(health, CopyState.UNASSIGNED))
+                .put("delayed_unassigned_shards", 0)
+                .put("number_of_pending_tasks", 0)
+                .put("number_of_in_flight_fetch", 0)
+                .put("task_max_waiting_in_queue_millis", 0)
+                .put(
+                        "active_shards_percent_as_number",
+                        health.copies().isEmpty()
+                                ? 100
+                                : 100.0 * active / health.copies().size());
+        health.problems().forEach(json.putArray("problems")::add);
+        return Reply.of(timedOut ? 408 : 200, json);
+    }
+
+    private static Health.Status status(String name) {
+        return Arrays.stream(Health.Status.values())
+                .filter(status -> status.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
+                        "wait_for_status must be green, yellow or red, but is [", name, "]"));
+    }
+
+    private static long count(Health health, CopyState state) {
+        return health.copies().stream().filter(copy -> copy.state() == state).count();
+    }
+
+    private static Reply done(CompletableFuture<Void> change) {
+        change.join();
+        return Reply.acknowledged();
+    }
+}

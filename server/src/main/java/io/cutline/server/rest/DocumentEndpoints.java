@@ -1,0 +1,158 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.cut.CutService;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** One document at a time, and counting and refreshing. */
+public final class DocumentEndpoints {
+    private static final String REFRESH = "refresh";
+    private static final String IF_SEQ_NO = "if_seq_no";
+    private static final String IF_TERM = "if_primary_term";
+
+    private final Catalog catalog;
+    private final Documents documents;
+    private final CutService cuts;
+
+    public DocumentEndpoints(Catalog catalog, Documents documents, CutService cuts) {
+        this.catalog = catalog;
+        this.documents = documents;
+        this.cuts = cuts;
+    }
+
+    public void addTo(Router router) {
+        router.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
+        router.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
+        router.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
+        router.add(
+                "POST",
+                "/{index}/_update/{id}",
+                request -> write(Action.UPDATE, request),
+                REFRESH,
+                IF_SEQ_NO,
+                IF_TERM,
+                "retry_on_conflict");
+        router.add(
+                "DELETE", "/{index}/_doc/{id}", request -> write(Action.DELETE, request), REFRESH, IF_SEQ_NO, IF_TERM);
+        router.add("GET", "/{index}/_doc/{id}", this::get, REFRESH, "realtime", "preference");
+        router.add("GET POST", "/{index}/_count", this::count, "preference");
+        router.add("GET POST", "/{index}/_refresh", request -> refresh(named(request)));
+        router.add("GET POST", "/_refresh", _ -> refresh(all()));
+    }
+
+    private Reply index(Request request) {
+        String opType = request.param("op_type").orElse("index");
+        return switch (opType) {
+            case "index" -> write(Action.INDEX, request);
+            case "create" -> write(Action.CREATE, request);
+            default -> throw ErrorCode.BAD_REQUEST.error("op_type must be index or create, but is [", opType, "]");
+        };
+    }
+
+    private Reply write(Action action, Request request) {
+        boolean refresh = Refresh.isAskedFor(request);
+        Write write = action.toWrite(
+                Optional.ofNullable(request.segment("id")),
+                request.body(),
+                Action.expected(request.param(IF_SEQ_NO), request.param(IF_TERM)));
+        IndexInfo index = documents.resolve(request.segment("index")).join();
+        WriteResult result = documents.write(index, List.of(write)).join().getFirst();
+        if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
+            throw code.error(reason);
+        }
+        if (refresh) {
+            Refresh.await(cuts, List.of(index));
+        }
+        return new Reply.Streamed(WriteJson.status(result), json -> {
+            json.writeStartObject();
+            WriteJson.fields(json, index, write.id(), result);
+            json.writeEndObject();
+        });
+    }
+
+    private Reply get(Request request) {
+        String id = Action.checkedId(request.segment("id"));
+        IndexInfo index = documents.resolve(request.segment("index")).join();
+        Lookup lookup = documents.get(index, id).join();
+        boolean found = lookup instanceof Lookup.Found;
+        return new Reply.Streamed(found ? 200 : 404, json -> {
+            json.writeStartObject();
+            WriteJson.identity(json, index, id);
+            json.writeBooleanField("found", found);
+            switch (lookup) {
+                case Lookup.Found(Version version, byte[] source) -> {
+                    WriteJson.version(json, version);
+                    json.writeFieldName("_source");
+                    json.writeRawValue(new String(source, StandardCharsets.UTF_8).strip());
+                }
+                case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
+                case Lookup.Missing _ -> {}
+            }
+            json.writeEndObject();
+        });
+    }
+
+    private Reply count(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "a count", "query");
+        if (body.has("query") && !body.get("query").equals(Json.object().set("match_all", Json.object()))) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "_count takes no query but match_all; use SELECT count(*) with POST /_sql");
+        }
+        List<IndexInfo> indices = named(request);
+        long count = indices.stream()
+                .mapToLong(index -> documents.count(index).join())
+                .sum();
+        return new Reply.Streamed(200, json -> {
+            json.writeStartObject();
+            json.writeNumberField("count", count);
+            WriteJson.shards(json, shards(indices), shards(indices), 0);
+            json.writeEndObject();
+        });
+    }
+
+    private Reply refresh(List<IndexInfo> indices) {
+        int late = shards(Refresh.await(cuts, indices));
+        return new Reply.Streamed(200, json -> {
+            json.writeStartObject();
+            WriteJson.shards(json, shards(indices), shards(indices) - late, late);
+            json.writeEndObject();
+        });
+    }
+
+    private List<IndexInfo> named(Request request) {
+        String names = request.segment("index");
+        if (names.equals("_all") || names.equals("*")) {
+            return all();
+        }
+        return Arrays.stream(names.split(",", -1))
+                .distinct()
+                .map(name -> documents.resolve(name).join())
+                .toList();
+    }
+
+    private List<IndexInfo> all() {
+        return catalog.sync().join().indices().values().stream()
+                .filter(IndexInfo::open)
+                .toList();
+    }
+
+    private static int shards(List<IndexInfo> indices) {
+        return indices.stream().mapToInt(index -> index.settings().shards()).sum();
+    }
+}

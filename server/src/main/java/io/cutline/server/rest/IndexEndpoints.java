@@ -1,0 +1,82 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import java.util.concurrent.CompletionException;
+
+/** Creating, reading and deleting indices and their mappings. */
+public final class IndexEndpoints {
+    private final Documents documents;
+    private final Admin admin;
+
+    public IndexEndpoints(Documents documents, Admin admin) {
+        this.documents = documents;
+        this.admin = admin;
+    }
+
+    public void addTo(Router router) {
+        router.add("PUT", "/{index}", this::create);
+        router.add("GET", "/{index}", request -> describe(request, "mappings", "settings"));
+        router.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
+        router.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
+        router.add("PUT POST", "/{index}/_mapping", this::putMapping);
+        router.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
+        router.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
+    }
+
+    private Reply create(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "an index", "settings", "mappings");
+        String name = request.segment("index");
+        Mapping mapping = Mapping.EMPTY.with(MappingJson.parse(body.path("mappings")));
+        admin.createIndex(name, SettingsJson.parse(body.path("settings")), mapping)
+                .join();
+        return Reply.of(
+                200,
+                Json.object()
+                        .put("acknowledged", true)
+                        .put("shards_acknowledged", true)
+                        .put("index", name));
+    }
+
+    private Reply describe(Request request, String... parts) {
+        IndexInfo index = documents.resolve(request.segment("index")).join();
+        ObjectNode description = Json.object();
+        description.set("mappings", MappingJson.render(index.mapping()));
+        description.set("settings", SettingsJson.render(index));
+        return Reply.of(200, Json.object().set(index.name(), description.retain(parts)));
+    }
+
+    private Reply delete(Request request) {
+        try {
+            admin.deleteIndex(request.segment("index")).join();
+        } catch (CompletionException e) {
+            boolean mayBeMissing =
+                    request.param("ignore_unavailable").orElse("").equals("true");
+            if (!mayBeMissing || CutlineException.of(e).code() != ErrorCode.INDEX_NOT_FOUND) {
+                throw e;
+            }
+        }
+        return Reply.acknowledged();
+    }
+
+    private Reply putMapping(Request request) {
+        admin.putMapping(request.segment("index"), MappingJson.parse(request.json()))
+                .join();
+        return Reply.acknowledged();
+    }
+
+    private Reply acceptDataLoss(Request request) {
+        admin.acceptDataLoss(request.segment("index")).join();
+        return Reply.acknowledged();
+    }
+}

@@ -1,0 +1,39 @@
+package io.cutline.server.rest;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.cut.CutService;
+import io.cutline.server.http.Request;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Waiting until SQL sees what has been written. GET and {@code _count} need no wait. */
+final class Refresh {
+
+    private Refresh() {}
+
+    /** Call it before writing, so that a bad value refuses the request while nothing has been applied. */
+    static boolean isAskedFor(Request request) {
+        String value = request.param("refresh").orElse("false");
+        return switch (value) {
+            case "", "true", "wait_for" -> true;
+            case "false" -> false;
+            default ->
+                throw ErrorCode.BAD_REQUEST.error("refresh must be true, false or wait_for, but is [", value, "]");
+        };
+    }
+
+    /**
+     * Returns the indices whose writes did not become visible in time. It never throws, because they are saved either
+     * way. Each index waits by itself, so that one which has lost a shard does not spoil it for the rest.
+     */
+    static List<IndexInfo> await(CutService cuts, List<IndexInfo> indices) {
+        List<CompletableFuture<Boolean>> waits =
+                indices.stream().map(index -> cuts.awaitVisible(List.of(index))).toList();
+        return IntStream.range(0, indices.size())
+                .filter(i -> !waits.get(i).join())
+                .mapToObj(indices::get)
+                .toList();
+    }
+}

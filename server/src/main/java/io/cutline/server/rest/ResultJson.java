@@ -1,0 +1,100 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.join.Execution;
+import io.cutline.sql.Result;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A statement's result as JSON, written batch by batch. */
+final class ResultJson {
+    private ResultJson() {}
+
+    static void write(JsonGenerator json, Result result, boolean withSeqNos) throws IOException {
+        json.writeStartObject();
+        json.writeArrayFieldStart("columns");
+        for (Column column : result.columns().orElse(List.of())) {
+            json.writeStartObject();
+            json.writeStringField("name", column.name());
+            json.writeStringField("type", column.type().sqlName());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeArrayFieldStart("rows");
+        for (Optional<Batch> batch = result.next(); batch.isPresent(); batch = result.next()) {
+            rows(json, batch.get());
+        }
+        json.writeEndArray();
+        json.writeFieldName("cut");
+        json.writeRawValue(result.cut().map(cut -> cut.toJson(withSeqNos)).orElse("null"));
+        stats(json, result.stats());
+        json.writeEndObject();
+    }
+
+    private static void rows(JsonGenerator json, Batch batch) throws IOException {
+        Vector[] columns = batch.columns().toArray(Vector[]::new);
+        for (int row = 0; row < batch.rows(); row++) {
+            json.writeStartArray();
+            for (Vector column : columns) {
+                if (column.isNull(row)) {
+                    json.writeNull();
+                } else {
+                    value(json, column, row);
+                }
+            }
+            json.writeEndArray();
+        }
+    }
+
+    private static void value(JsonGenerator json, Vector column, int row) throws IOException {
+        switch (column) {
+            case DoubleVector doubles -> json.writeNumber(doubles.values()[row]);
+            case LongVector longs -> value(json, longs.type(), longs.values()[row]);
+            case ObjectVector objects -> {
+                switch (objects.values()[row]) {
+                    case String text -> json.writeString(text);
+                    case BigDecimal number -> json.writeNumber(number.toPlainString());
+                    case Object other -> json.writeString(TextFormat.format(objects.type(), other));
+                }
+            }
+        }
+    }
+
+    private static void value(JsonGenerator json, Type type, long value) throws IOException {
+        switch (type) {
+            case BOOLEAN -> json.writeBoolean(value != 0);
+            case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
+            case TIMESTAMP, TIMESTAMPTZ ->
+                json.writeString(Instant.EPOCH.plus(value, ChronoUnit.MICROS).toString());
+            default -> json.writeNumber(value);
+        }
+    }
+
+    private static void stats(JsonGenerator json, Execution.Stats stats) throws IOException {
+        json.writeObjectFieldStart("stats");
+        json.writeNumberField("keys_pushed", stats.keysPushed());
+        json.writeObjectFieldStart("docs_visited");
+        for (var visited : new TreeMap<>(stats.docsVisited()).entrySet()) {
+            json.writeNumberField(visited.getKey(), visited.getValue());
+        }
+        json.writeEndObject();
+        json.writeNumberField("bytes_shipped", stats.bytesShipped());
+        json.writeNumberField("retries", stats.retries());
+        json.writeNumberField("hedges", stats.hedges());
+        json.writeEndObject();
+    }
+}

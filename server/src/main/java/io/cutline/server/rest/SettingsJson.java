@@ -1,0 +1,64 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.http.Json;
+import java.time.Duration;
+
+/** An index's settings as JSON. Keys may be nested or dotted, with or without {@code index}, and numbers may be strings. */
+final class SettingsJson {
+    private static final String SHARDS = "number_of_shards";
+    private static final String REPLICAS = "number_of_replicas";
+    private static final String REFRESH = "refresh_interval";
+    private static final String MAX_TERMS = "max_terms_count";
+
+    private SettingsJson() {}
+
+    static IndexSettings parse(JsonNode settings) {
+        ObjectNode flat = Json.object();
+        flatten("", Json.asObject(settings, "settings"), flat);
+        Json.allowOnly(flat, "settings", SHARDS, REPLICAS, REFRESH, MAX_TERMS);
+        IndexSettings defaults = IndexSettings.DEFAULT;
+        return new IndexSettings(
+                integer(flat, SHARDS, defaults.shards()),
+                integer(flat, REPLICAS, defaults.replicas()),
+                flat.hasNonNull(REFRESH)
+                        ? TimeValue.parse(REFRESH, flat.get(REFRESH).asText()).toMillis()
+                        : defaults.refreshMillis(),
+                integer(flat, MAX_TERMS, defaults.maxTermsCount()));
+    }
+
+    static ObjectNode render(IndexInfo index) {
+        IndexSettings settings = index.settings();
+        ObjectNode json = Json.object();
+        json.putObject("index")
+                .put(SHARDS, Integer.toString(settings.shards()))
+                .put(REPLICAS, Integer.toString(settings.replicas()))
+                .put(REFRESH, TimeValue.format(Duration.ofMillis(settings.refreshMillis())))
+                .put(MAX_TERMS, Integer.toString(settings.maxTermsCount()))
+                .put("uuid", index.uuid().toString());
+        return json;
+    }
+
+    private static void flatten(String prefix, JsonNode object, ObjectNode flat) {
+        for (var property : object.properties()) {
+            String key = prefix + property.getKey();
+            if (property.getValue().isObject()) {
+                flatten(key + ".", property.getValue(), flat);
+            } else if (flat.replace(key.replaceFirst("^index\\.", ""), property.getValue()) != null) {
+                throw ErrorCode.BAD_REQUEST.error("setting [", key, "] is given twice");
+            }
+        }
+    }
+
+    private static int integer(ObjectNode flat, String name, int otherwise) {
+        try {
+            return flat.hasNonNull(name) ? Integer.parseInt(flat.get(name).asText()) : otherwise;
+        } catch (NumberFormatException _) {
+            throw ErrorCode.BAD_REQUEST.error(name, " must be an integer, but is ", flat.get(name));
+        }
+    }
+}

@@ -1,0 +1,112 @@
+package io.cutline.server.rest;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.server.http.DetailedError;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.http.Router;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import io.cutline.sql.parse.SqlException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** {@code POST /_sql}. Each request is a session of one statement. */
+public final class SqlEndpoint {
+    /** The keys of the body that are settings, and those settings' names. */
+    private static final List<Map.Entry<String, String>> SETTINGS = List.of(
+            Map.entry("min_cut", "cutline.min_cut"),
+            Map.entry("freshness", "cutline.freshness"),
+            Map.entry("max_staleness", "cutline.max_staleness"),
+            Map.entry("cache", "cutline.cache"),
+            Map.entry("statement_timeout", "statement_timeout"));
+
+    private static final String[] KEYS = Stream.concat(
+                    Stream.of("query", "params", "explain_cut"),
+                    SETTINGS.stream().map(Map.Entry::getKey))
+            .toArray(String[]::new);
+
+    private final Sessions sessions;
+
+    public SqlEndpoint(Sessions sessions) {
+        this.sessions = sessions;
+    }
+
+    public void addTo(Router router) {
+        router.add("POST", "/_sql", this::query);
+    }
+
+    private Reply query(Request request) {
+        ObjectNode body = request.json();
+        Json.allowOnly(body, "a query", KEYS);
+        if (!body.path("query").isTextual()) {
+            throw ErrorCode.BAD_REQUEST.error("the body needs a \"query\", which is a string of SQL");
+        }
+        if (body.hasNonNull("params") && !body.get("params").isArray()) {
+            throw ErrorCode.BAD_REQUEST.error("\"params\" must be an array");
+        }
+        return new Reply.Streamed(200, json -> {
+            try (Session session = sessions.open(Map.of())) {
+                request.client().whenGone(session::cancel);
+                run(session, body, json);
+            } catch (SqlException e) {
+                ObjectNode details = Json.object()
+                        .put("position", e.position(body.get("query").asText()));
+                e.hint().ifPresent(hint -> details.put("hint", hint));
+                throw new DetailedError(e, details);
+            } finally {
+                request.client().whenGone(() -> {});
+            }
+        });
+    }
+
+    private static void run(Session session, ObjectNode body, JsonGenerator json) throws IOException {
+        for (var setting : SETTINGS) {
+            if (body.hasNonNull(setting.getKey())) {
+                session.set(setting.getValue(), body.get(setting.getKey()).asText());
+            }
+        }
+        List<JsonNode> params = body.path("params").valueStream().toList();
+        Prepared statement = session.prepare(
+                body.get("query").asText(),
+                params.stream().map(SqlEndpoint::literalType).toList());
+        List<Type> types = statement.parameterTypes();
+        if (types.size() != params.size()) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
+        }
+        List<Object> values = IntStream.range(0, params.size())
+                .mapToObj(i -> params.get(i).isNull()
+                        ? null
+                        : TextFormat.parse(types.get(i), params.get(i).asText()))
+                .toList();
+        try (Result result = session.execute(statement, values)) {
+            ResultJson.write(json, result, body.path("explain_cut").asBoolean());
+        }
+    }
+
+    /** A parameter is typed as a literal would be, so a string or a null takes its type from where it stands. */
+    private static Type literalType(JsonNode param) {
+        if (param.isContainerNode()) {
+            throw ErrorCode.BAD_REQUEST.error("a parameter must be a string, a number, a boolean or null");
+        }
+        if (param.isIntegralNumber() && param.canConvertToLong()) {
+            return param.canConvertToInt() ? Type.INTEGER : Type.BIGINT;
+        }
+        if (param.isNumber()) {
+            return Type.NUMERIC;
+        }
+        return param.isBoolean() ? Type.BOOLEAN : null;
+    }
+}
