@@ -1,0 +1,91 @@
+package io.cutline.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Short stories of what a query is given, in simulated time. Index a is led by n2 and n3, index b by n4, and cuts by n0. */
+class CutServiceTest {
+    private final CutWorld world = new CutWorld(1, CutWorld.Bug.NONE);
+
+    @BeforeEach
+    void settle() {
+        world.sim.run(Duration.ofSeconds(2));
+    }
+
+    private CutLease acquire(Cuts.Wanted wanted, Duration within) {
+        CompletableFuture<CutLease> lease = world.cuts("n1").acquire(wanted);
+        assertThat(world.sim.runUntil(lease::isDone, within))
+                .as("answered in time")
+                .isTrue();
+        return lease.join();
+    }
+
+    @Test
+    void idleIndicesStayFresh() {
+        for (int i = 0; i < 100; i++) {
+            world.sim.run(Duration.ofMillis(333));
+            assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                    .isLessThan(400);
+        }
+    }
+
+    @Test
+    void minCutWaitsForThatCut() {
+        Cuts.Wanted any = world.wanted(false, "a");
+        long ahead = acquire(any, Duration.ZERO).cut().id() + 5;
+        assertThat(acquire(new Cuts.Wanted(any.indices(), ahead, false, any.maxStaleness()), Duration.ofSeconds(1))
+                        .cut()
+                        .id())
+                .isEqualTo(ahead);
+    }
+
+    @Test
+    void aLostShardAgesItsOwnIndexAndThenFailsItByName() {
+        world.node("n4").crash();
+        assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(4)).cut().indices())
+                .hasSize(1);
+        world.sim.run(Duration.ofSeconds(10));
+        assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).ageMillis()).isLessThan(400);
+        assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                .isGreaterThan(10_000);
+        world.sim.run(Duration.ofSeconds(20));
+        assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(2)))
+                .hasMessageContaining("cutline.max_staleness")
+                .hasMessageEndingWith("shards b[0]");
+    }
+
+    @Test
+    void aQuickElectionLeavesNoIndexOutOfAnyCut() {
+        world.node("n4").crash();
+        world.sim.after(
+                Duration.ofSeconds(2), () -> world.groups.getLast().log().elect("n3", "n2"));
+        for (int i = 0; i < 100; i++) {
+            world.sim.run(Duration.ofMillis(50));
+            assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).cut().indices())
+                    .hasSize(2);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"n4,30", "n4,200", "n4,600", "n0,30", "n0,200", "n0,600"})
+    void aSlowLeaderOrAssemblerLengthensTheHoldAndCutsGoOn(String node, int delayMillis) {
+        world.keepWriting();
+        world.sim.network().slowDown(node, Duration.ofMillis(delayMillis));
+        long oldest = 0;
+        for (int i = 0; i < 200; i++) {
+            world.sim.run(Duration.ofMillis(100));
+            oldest = Math.max(
+                    oldest,
+                    acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis());
+        }
+        System.out.printf("%s slowed by %d ms: the oldest cut was %d ms%n", node, delayMillis, oldest);
+        assertThat(oldest).isLessThan(5000);
+    }
+}

@@ -1,0 +1,168 @@
+package io.cutline.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.simulation.SimClock;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Promises 2 to 4 under random faults. Repeat one run with {@code -Dcutline.seed=N -Dcutline.seeds=1}. */
+class CutSimulationTest {
+    private static final long FIRST_SEED = Long.getLong("cutline.seed", 0);
+    private static final int SEEDS = Integer.getInteger("cutline.seeds", 2000);
+    private static final Duration FAULTY = Duration.ofSeconds(12);
+    private static final Duration RECOVERY = Duration.ofSeconds(5);
+
+    @Test
+    void noCutIsTornOrBackwardsOrStalerThanItSays() {
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> new Story(seed, CutWorld.Bug.NONE)
+                        .run().stream().limit(1).map(violation -> "seed " + seed + ": " + violation))
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NO_REFUSAL_CHECK,torn", "NO_LEADERSHIP_CHECK,torn", "NEWEST_READERS,torn", "LEDGER_FORGOTTEN,backwards"
+    })
+    void catchesAPlantedBug(CutWorld.Bug bug, String symptom) {
+        long caught = LongStream.range(0, 100)
+                .parallel()
+                .filter(seed ->
+                        new Story(seed, bug).run().stream().anyMatch(violation -> violation.startsWith(symptom)))
+                .count();
+        System.out.println(bug + " was caught by " + caught + " of 100 seeds");
+        assertThat(caught).isPositive();
+    }
+
+    /** One seed: writes and queries through a storm of faults, then calm, in which cuts must resume. */
+    private static final class Story {
+        private final CutWorld world;
+        private final Simulation sim;
+        private final CutJudge judge;
+        private final boolean clockFault;
+        private boolean stormy = true;
+
+        Story(long seed, CutWorld.Bug bug) {
+            world = new CutWorld(seed, bug);
+            sim = world.sim;
+            judge = new CutJudge(world);
+            clockFault = sim.random().nextBoolean();
+        }
+
+        List<String> run() {
+            world.keepWriting();
+            world.every(Duration.ofMillis(60), this::query);
+            world.every(Duration.ofMillis(700), this::fault);
+            world.every(Duration.ofMillis(900), () -> electAtRandom(world.pick(world.logs())));
+            if (clockFault) {
+                sim.after(upTo(FAULTY.minusSeconds(3)), this::upsetAClock);
+            }
+            sim.run(FAULTY);
+            calm();
+            sim.run(RECOVERY);
+            List<CompletableFuture<CutLease>> after = CutWorld.NODES.stream()
+                    .map(node -> world.cuts(node).acquire(world.wanted(false, "a", "b")))
+                    .toList();
+            if (!after.stream().allMatch(lease -> lease.isDone() && lease.join().ageMillis() < 1500)) {
+                return List.of("stuck: some node has no fresh cut 5 s after the faults ended");
+            }
+            return judge.violations();
+        }
+
+        private void query() {
+            String node = world.pick(CutWorld.NODES);
+            if (world.node(node).isRunning()) {
+                boolean latest = sim.random().nextInt(4) == 0;
+                long beganNanos = sim.nowNanos();
+                world.cuts(node)
+                        .acquire(world.wanted(
+                                latest, world.pick(List.of("a", "b", "a b")).split(" ")))
+                        .thenAccept(lease -> {
+                            // A stalled clock understates an age. It cannot fool latest, which compares two readings.
+                            long byAge = clockFault ? Long.MIN_VALUE : sim.nowNanos() - lease.ageMillis() * 1_000_200;
+                            judge.saw(lease.cut(), latest ? Math.max(beganNanos, byAge) : byAge);
+                            lease.close();
+                        });
+            }
+        }
+
+        private void fault() {
+            if (!stormy) {
+                return;
+            }
+            String name = world.pick(CutWorld.NODES);
+            SimNode node = world.node(name);
+            switch (sim.random().nextInt(10)) {
+                case 0 -> {
+                    node.pause();
+                    sim.after(upTo(Duration.ofSeconds(2)), node::resume);
+                }
+                case 1 -> {
+                    node.crash();
+                    sim.after(upTo(Duration.ofSeconds(1)), () -> restartIfDown(name));
+                }
+                case 2 -> sim.network().isolate(name, CutWorld.NODES);
+                case 3 -> sim.network().block(name, world.pick(CutWorld.NODES));
+                case 4 -> sim.network().loseMessages(sim.random().nextDouble(0.1));
+                case 5 -> sim.network().delayMessages(sim.random().nextDouble(), upTo(Duration.ofMillis(60)));
+                case 6 -> sim.network().slowDown(name, upTo(Duration.ofMillis(200)));
+                default -> sim.network().heal();
+            }
+        }
+
+        private void upsetAClock() {
+            SimClock clock = world.node(world.pick(CutWorld.NODES)).clock();
+            Duration amount =
+                    upTo(world.pick(List.of(Duration.ofMillis(3), Duration.ofMillis(50), Duration.ofSeconds(2))));
+            if (sim.random().nextBoolean()) {
+                clock.jump(amount);
+            } else {
+                clock.runAt(0);
+                sim.after(amount, () -> clock.runAt(1));
+            }
+        }
+
+        /** Deposes healthy leaders too, as a one-way partition can. */
+        private void electAtRandom(ModelLog<?> log) {
+            List<String> running = new ArrayList<>(log.members().stream()
+                    .filter(member -> world.node(member).isRunning())
+                    .toList());
+            if (stormy && running.size() >= 2) {
+                String candidate = running.remove(sim.random().nextInt(running.size()));
+                log.elect(candidate, world.pick(running));
+            }
+        }
+
+        private void calm() {
+            stormy = false;
+            sim.network().heal();
+            CutWorld.NODES.forEach(name -> world.node(name).resume());
+            CutWorld.NODES.forEach(this::restartIfDown);
+            for (ModelLog<?> log : world.logs()) {
+                log.elect(log.members().get(0), log.members().get(1));
+                log.elect(log.members().get(0), log.members().get(2));
+            }
+        }
+
+        private void restartIfDown(String name) {
+            if (world.node(name).hasCrashed()) {
+                world.start(name);
+            }
+        }
+
+        private Duration upTo(Duration most) {
+            return Duration.ofNanos(sim.random().nextLong(most.toNanos()));
+        }
+    }
+}

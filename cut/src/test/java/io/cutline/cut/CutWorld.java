@@ -1,0 +1,216 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.data.Timeline;
+import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.state.Bulletin;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Mapping;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Five simulated nodes that run the real timelines and cut service over model logs, with writers and readers. */
+final class CutWorld {
+    static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
+
+    enum Bug {
+        NONE,
+        NO_REFUSAL_CHECK,
+        NO_LEADERSHIP_CHECK,
+        NEWEST_READERS,
+        LEDGER_FORGOTTEN
+    }
+
+    /** One write, with the true times that no node knows. Its sequence number is its place in its group's log. */
+    static final class Write {
+        final long sentNanos;
+        long revealedNanos = Long.MAX_VALUE;
+
+        Write(long sentNanos) {
+            this.sentNanos = sentNanos;
+        }
+    }
+
+    /** A group of one shard. */
+    record Group(UUID id, UUID index, int shard, ModelLog<Write> log) {}
+
+    private record Replica(ModelLog<Write>.Copy raft, Timeline timeline, List<Timeline.Note> notes) {}
+
+    final Simulation sim;
+    final List<Group> groups = new ArrayList<>();
+    final ModelLog<byte[]> metadata;
+    final ClusterState state;
+
+    private final Bug bug;
+    private final Map<String, CutService> services = new HashMap<>();
+    private final Map<String, Map<UUID, Replica>> replicas = new HashMap<>();
+
+    CutWorld(long seed, Bug bug) {
+        this.sim = new Simulation(seed);
+        this.bug = bug;
+        this.metadata = new ModelLog<>(sim, NODES.subList(0, 3));
+        Map<String, NodeInfo> nodes = new TreeMap<>();
+        NODES.forEach(name -> nodes.put(name, new NodeInfo(name, "", "", "", true, false)));
+        state = new ClusterState(1, nodes, new TreeMap<>(Map.of("a", index("a", 0, 1), "b", index("b", 2))));
+        NODES.forEach(this::start);
+        logs().forEach(log -> log.elect(log.members().get(0), log.members().get(1)));
+    }
+
+    private IndexInfo index(String name, int... firstNodes) {
+        UUID uuid = new UUID(0, sim.random().nextLong());
+        List<GroupInfo> infos = new ArrayList<>();
+        for (int first : firstNodes) {
+            List<String> members = List.of(NODES.get(first + 2), NODES.get(first + 1), NODES.get(first));
+            groups.add(
+                    new Group(new UUID(1, sim.random().nextLong()), uuid, infos.size(), new ModelLog<>(sim, members)));
+            infos.add(new GroupInfo(groups.getLast().id(), infos.size(), 1, members, members));
+        }
+        return new IndexInfo(name, uuid, 0, true, new IndexSettings(infos.size(), 2, 1000, 100), Mapping.EMPTY, infos);
+    }
+
+    List<ModelLog<?>> logs() {
+        return Stream.<ModelLog<?>>concat(Stream.of(metadata), groups.stream().map(Group::log))
+                .toList();
+    }
+
+    SimNode node(String name) {
+        return sim.node(name).orElseThrow();
+    }
+
+    CutService cuts(String name) {
+        return services.get(name);
+    }
+
+    void start(String name) {
+        SimNode node = sim.start(name);
+        node.clock().runAt(1 + sim.random().nextDouble(-90e-6, 90e-6));
+        Map<UUID, Replica> local = new HashMap<>();
+        for (Group group : groups) {
+            Timeline timeline = new Timeline(node);
+            List<Timeline.Note> notes = new ArrayList<>();
+            timeline.committed(new long[] {-1});
+            local.put(
+                    group.id(),
+                    new Replica(
+                            group.log().open(node, count -> notes.add(timeline.committed(new long[] {count - 1}))),
+                            timeline,
+                            notes));
+        }
+        replicas.put(name, local);
+        CutService service = new CutService(
+                node,
+                node,
+                new FixedCatalog(state),
+                bulletin(metadata.open(node, _ -> {})),
+                timelines(local),
+                (_, _, _) -> Optional.empty(),
+                sim.random());
+        services.put(name, service);
+        service.start();
+    }
+
+    private Timelines timelines(Map<UUID, Replica> local) {
+        Timelines honest = (group, early, late) ->
+                local.get(group).timeline().committedAt(local.get(group).raft(), early, late);
+        return switch (bug) {
+            case NONE, LEDGER_FORGOTTEN -> honest;
+            case NO_REFUSAL_CHECK -> (group, early, _) -> honest.committedAt(group, early, early - 1);
+            case NO_LEADERSHIP_CHECK ->
+                (group, early, late) -> local.get(group)
+                        .timeline()
+                        .committedAt(credulous(local.get(group).raft()), early, late);
+            case NEWEST_READERS -> CutService.asOfLastRefresh(honest);
+        };
+    }
+
+    private static RaftCopy credulous(RaftCopy raft) {
+        return (RaftCopy) Proxy.newProxyInstance(
+                RaftCopy.class.getClassLoader(),
+                new Class<?>[] {RaftCopy.class},
+                (_, method, args) -> method.getName().equals("confirmLeadership")
+                        ? CompletableFuture.completedFuture(true)
+                        : method.invoke(raft, args));
+    }
+
+    private Bulletin bulletin(ModelLog<byte[]>.Copy copy) {
+        return new Bulletin() {
+            @Override
+            public OptionalLong leadingTerm() {
+                return copy.leadingTerm();
+            }
+
+            @Override
+            public byte[] current() {
+                return copy.applied() == 0 || bug == Bug.LEDGER_FORGOTTEN
+                        ? new byte[0]
+                        : metadata.committed().get(copy.applied() - 1);
+            }
+
+            @Override
+            public CompletableFuture<Void> post(long term, byte[] value) {
+                return copy.append(term, value).thenAccept(_ -> {});
+            }
+        };
+    }
+
+    private record FixedCatalog(ClusterState state) implements Catalog {
+        @Override
+        public CompletableFuture<ClusterState> sync() {
+            return CompletableFuture.completedFuture(state);
+        }
+    }
+
+    /** Sends one write to every copy that believes that it leads. Only the true leader can commit it. */
+    void write(Group group) {
+        Write write = new Write(sim.nowNanos());
+        for (String member : group.log().members()) {
+            Replica replica = replicas.get(member).get(group.id());
+            replica.raft()
+                    .leadingTerm()
+                    .ifPresent(term -> node(member)
+                            .execute(() -> replica.raft()
+                                    .append(term, write)
+                                    .thenCompose(place -> replica.timeline()
+                                            .reveal(replica.notes().get(place)))
+                                    .thenRun(() ->
+                                            write.revealedNanos = Math.min(write.revealedNanos, sim.nowNanos()))));
+        }
+    }
+
+    void every(Duration meanGap, Runnable task) {
+        sim.after(Duration.ofNanos((long) (sim.random().nextExponential() * meanGap.toNanos())), () -> {
+            task.run();
+            every(meanGap, task);
+        });
+    }
+
+    void keepWriting() {
+        every(Duration.ofMillis(8), () -> write(pick(groups)));
+    }
+
+    <T> T pick(List<T> items) {
+        return items.get(sim.random().nextInt(items.size()));
+    }
+
+    Cuts.Wanted wanted(boolean latest, String... indices) {
+        return new Cuts.Wanted(
+                Stream.of(indices).map(state.indices()::get).toList(), 0, latest, Duration.ofSeconds(30));
+    }
+}
