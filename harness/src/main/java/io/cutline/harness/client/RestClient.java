@@ -104,7 +104,8 @@ public final class RestClient {
             if (e instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
             }
-            throw new UncheckedIOException(new IOException("no answer to " + method + " " + address + path, e));
+            IOException cause = e.getCause() instanceof IOException io ? io : new IOException(e);
+            throw new UncheckedIOException("no answer to %s %s%s: %s".formatted(method, address, path, cause), cause);
         }
     }
 

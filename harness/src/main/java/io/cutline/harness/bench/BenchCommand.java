@@ -1,0 +1,186 @@
+package io.cutline.harness.bench;
+
+import io.cutline.harness.client.Router;
+import io.cutline.harness.history.Answer;
+import io.cutline.harness.load.Loader;
+import io.cutline.harness.local.Processes;
+import io.cutline.harness.report.Recording;
+import io.cutline.harness.report.Setup;
+import io.cutline.harness.workload.Dataset;
+import io.cutline.harness.workload.Profile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.DoubleFunction;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Loads a profile, runs the workload on it, checks the answers and reports. */
+@Command(
+        name = "bench",
+        subcommands = MergeCommand.class,
+        description = "Runs the Harborline workload and checks its answers. See docs/benchmark.md.")
+public final class BenchCommand implements Callable<Integer> {
+    private static final int NO_RATE_PASSED = 3;
+    private static final Duration GREEN_PATIENCE = Duration.ofMinutes(5);
+
+    @Spec
+    CommandSpec spec;
+
+    @Option(names = "--profile", paramLabel = "NAME", description = "${COMPLETION-CANDIDATES}.")
+    Profile profile = Profile.STANDARD;
+
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "Decides the data and the traffic (default: a new one).")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard, beyond the first.")
+    int replicas = 2;
+
+    @Option(names = "--load-only", description = "Stops after the load.")
+    boolean loadOnly;
+
+    @Option(names = "--skip-load", description = "Carries on with the data, and the profile, of an earlier run.")
+    boolean skipLoad;
+
+    @Option(
+            names = "--records",
+            paramLabel = "DIR",
+            description =
+                    "Keeps the data's seed and its writes for later runs (default: bench, beside cluster.json; without one, ./bench-records).")
+    Optional<Path> recordsFolder = Optional.empty();
+
+    @Option(
+            names = "--find-rate",
+            paramLabel = "P99_MS",
+            description = "Searches, from --join-rate, for the highest rate with this p99.")
+    Optional<Double> p99Limit = Optional.empty();
+
+    @Option(
+            names = "--generator-cores",
+            paramLabel = "LIST",
+            description = "Pins this process with taskset, as in 24-31.")
+    Optional<String> generatorCores = Optional.empty();
+
+    @Mixin
+    TrafficOptions traffic;
+
+    @Mixin
+    FaultOptions fault;
+
+    @Mixin
+    TargetOptions cluster;
+
+    @Mixin
+    ReportOptions reporting;
+
+    /** The run to report, and the answers of all the runs that it took to find it. */
+    private record Outcome(Optional<Recording> run, List<Answer> answers) {}
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        validate();
+        try (Target target = cluster.open(profile);
+                var router = new Router(target.nodes())) {
+            generatorCores.ifPresent(Processes::pinSelf);
+            var records = new Records(recordsFolder.orElseGet(target::recordsFolder));
+            double loadSeconds = skipLoad ? Double.NaN : load(router, records);
+            if (loadOnly) {
+                return 0;
+            }
+            Outcome outcome = measure(target, router, records, loadSeconds);
+            if (outcome.run().isEmpty()) {
+                System.out.println("No rate that was tried met the limit.");
+                return NO_RATE_PASSED;
+            }
+            if (traffic.share.of() > 1) {
+                records.save(traffic.share.index(), outcome.run().get());
+                return 0;
+            }
+            return reporting.conclude(outcome.run().get(), outcome.answers(), records);
+        }
+    }
+
+    private void validate() {
+        require(
+                traffic.seconds > 0 && traffic.warmUpSeconds >= 0,
+                "--duration must be positive, and --warmup not negative");
+        require(traffic.connections > 0, "--connections must be positive");
+        require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
+        require(cluster.http.size() == cluster.sql.size(), "--http and --sql must each name every node");
+        require(fault.kind.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
+        require(
+                traffic.share.of() == 1 || (skipLoad && traffic.startAt.isPresent()),
+                "--generator needs --skip-load and --start-at");
+        require(
+                p99Limit.isEmpty() || (traffic.startAt.isEmpty() && traffic.joinRate(profile) > 0),
+                "--find-rate needs a join rate, and no --start-at");
+    }
+
+    private void require(boolean condition, String message) {
+        if (!condition) {
+            throw new ParameterException(spec.commandLine(), message);
+        }
+    }
+
+    private double load(Router router, Records records) throws IOException {
+        System.out.printf(
+                "Loading %s, seed %d, into %d nodes%n",
+                profile, seed, router.nodes().size());
+        var data = new Dataset(profile, seed);
+        long start = System.nanoTime();
+        new Loader(router, data).load(replicas, _ -> {});
+        double seconds = (System.nanoTime() - start) / 1e9;
+        records.noteLoad(data);
+        System.out.printf("Loaded %,d documents in %.1f s%n", profile.documents(), seconds);
+        return seconds;
+    }
+
+    private Outcome measure(Target target, Router router, Records records, double loadSeconds) throws IOException {
+        Dataset data = records.dataset();
+        double joinRate = traffic.joinRate(data.profile());
+        router.node(0).rest().awaitGreen(GREEN_PATIENCE);
+        if (joinRate > 0) {
+            new Loader(router, data).awaitCut();
+        }
+        List<Answer> answers = new ArrayList<>();
+        try (var generator = new Generator(target, router, records, traffic, fault, seed)) {
+            DoubleFunction<Recording> runAt = rate -> {
+                System.out.printf(
+                        "Offering %.1f joins/s and %.0f writes/s: %d s of warm-up, then %d s timed%n",
+                        rate, traffic.writeRate, traffic.warmUpSeconds, traffic.seconds);
+                Recording run = generator.run(new Setup(
+                        data.profile(),
+                        seed,
+                        router.nodes().size(),
+                        traffic.settings().cache(),
+                        traffic.inline,
+                        rate,
+                        traffic.writeRate,
+                        traffic.seconds,
+                        loadSeconds));
+                answers.addAll(run.answers());
+                return run;
+            };
+            return new Outcome(
+                    p99Limit.isEmpty()
+                            ? Optional.of(runAt.apply(joinRate))
+                            : new RateSearch(p99Limit.get(), runAt).from(joinRate),
+                    answers);
+        }
+    }
+}

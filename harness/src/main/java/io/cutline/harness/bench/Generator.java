@@ -1,0 +1,94 @@
+package io.cutline.harness.bench;
+
+import io.cutline.harness.client.Router;
+import io.cutline.harness.history.Answer;
+import io.cutline.harness.history.WriteLog;
+import io.cutline.harness.load.QueryLoad;
+import io.cutline.harness.load.Sample;
+import io.cutline.harness.load.Schedule;
+import io.cutline.harness.load.Threads;
+import io.cutline.harness.load.WriteLoad;
+import io.cutline.harness.report.Outage;
+import io.cutline.harness.report.Recording;
+import io.cutline.harness.report.Setup;
+import io.cutline.harness.report.Usage;
+import io.cutline.harness.workload.Dataset;
+import io.cutline.harness.workload.QueryMix;
+import io.cutline.harness.workload.WriteMix;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.random.RandomGenerator;
+
+/** One load generator: its connections and its stream of writes, which last through any number of runs. */
+final class Generator implements AutoCloseable {
+    private final Target target;
+    private final TrafficOptions traffic;
+    private final FaultOptions fault;
+    private final SplittableRandom random;
+    private final QueryMix queryMix;
+    private final QueryLoad queries;
+    private final WriteLog log;
+    private final WriteLoad writes;
+
+    /** @param seed of the traffic; several generators may be given the same */
+    Generator(Target target, Router router, Records records, TrafficOptions traffic, FaultOptions fault, long seed)
+            throws IOException {
+        this.target = target;
+        this.traffic = traffic;
+        this.fault = fault;
+        random = new SplittableRandom(new SplittableRandom(seed).nextLong() + traffic.share.index()).split();
+        Dataset data = records.dataset();
+        queryMix = traffic.mix(data);
+        var writeMix = new WriteMix(data, traffic.share, random.split());
+        WriteLog.forEachOrder(records.writeLogs(), writeMix::recall);
+        queries = new QueryLoad(router, traffic.settings());
+        log = new WriteLog(records.writeLogs());
+        writes = new WriteLoad(router, writeMix, log);
+    }
+
+    /** Offers this generator's share of the set-up's rates, through a warm-up and the timed part. */
+    Recording run(Setup setup) {
+        traffic.startAt.ifPresent(Generator::waitUntil);
+        var schedule = new Schedule(Duration.ofSeconds(traffic.warmUpSeconds), Duration.ofSeconds(setup.seconds()));
+        Queue<Sample.Join> joins = new ConcurrentLinkedQueue<>();
+        Queue<Sample.Bulk> bulks = new ConcurrentLinkedQueue<>();
+        Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+        List<Usage> usage = new ArrayList<>();
+        List<Outage> outages = new ArrayList<>();
+        RandomGenerator forJoins = random.split();
+        RandomGenerator forWrites = random.split();
+        Threads.runAll(List.of(
+                () -> queries.run(
+                        schedule,
+                        setup.joinRate() / traffic.share.of(),
+                        queryMix,
+                        forJoins,
+                        new QueryLoad.Listener(joins::add, answers::add)),
+                () -> writes.run(schedule, setup.writeRate() / traffic.share.of(), forWrites, bulks::add),
+                () -> usage.addAll(new Meter(target::nodes).watch(schedule, setup.seconds())),
+                () -> outages.addAll(fault.inject(target, schedule, random))));
+        return new Recording(setup, List.copyOf(joins), List.copyOf(bulks), List.copyOf(answers), usage, outages);
+    }
+
+    private static void waitUntil(Instant start) {
+        Duration left = Duration.between(Instant.now(), start);
+        if (left.isNegative()) {
+            throw new IllegalStateException("not ready before --start-at " + start);
+        }
+        new Schedule(left, Duration.ZERO).sleepUntil(0);
+    }
+
+    /** Completes the write log, or leaves it unfinished and throws. */
+    @Override
+    public void close() throws IOException {
+        queries.close();
+        writes.close();
+        log.close();
+    }
+}

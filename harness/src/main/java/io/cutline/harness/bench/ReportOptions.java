@@ -1,0 +1,54 @@
+package io.cutline.harness.bench;
+
+import io.cutline.harness.history.Answer;
+import io.cutline.harness.history.Replay;
+import io.cutline.harness.history.Verdict;
+import io.cutline.harness.report.Recording;
+import io.cutline.harness.report.Report;
+import io.cutline.harness.report.ReportPrinter;
+import io.cutline.harness.workload.Profile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
+
+/** How a run is checked and reported. */
+final class ReportOptions {
+    private static final Duration CHECK_TIME = Duration.ofSeconds(30);
+    private static final int VOID = 1;
+
+    @Option(
+            names = "--check-seconds",
+            paramLabel = "SECONDS",
+            description =
+                    "Time for replaying answers; 0 checks none (default: all answers for small or with a fault, otherwise 30).")
+    Optional<Integer> checkSeconds = Optional.empty();
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
+    Path json = Path.of("bench.json");
+
+    /** Checks the answers, writes and prints the report, and gives the exit code. */
+    int conclude(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
+        Report report = Report.of(run, check(run, answers, records));
+        report.write(json);
+        new ReportPrinter(System.out).print(report);
+        return report.verdict().wrong().isEmpty() ? 0 : VOID;
+    }
+
+    private Verdict check(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
+        boolean all = run.setup().profile() == Profile.SMALL || !run.outages().isEmpty();
+        Duration allowed =
+                checkSeconds.map(Duration::ofSeconds).orElse(all ? ChronoUnit.FOREVER.getDuration() : CHECK_TIME);
+        if (answers.isEmpty() || allowed.isZero()) {
+            return Verdict.unchecked(answers);
+        }
+        System.out.println("Replaying the writes in DuckDB");
+        try (var replay = new Replay(records.dataset(), records.writeLogs())) {
+            return Verdict.of(answers, replay, allowed);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.cutline.harness.history;
+
+import java.io.Serializable;
+import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.SplittableRandom;
+
+/** A result in 16 bytes, the same from any JDBC driver. It knows text, doubles, timestamps and whole numbers. */
+public record Digest(long rows, long hash) implements Serializable {
+    private static final long NULL = 0x5bd1e9955bd1e995L;
+
+    /** Reads the result to its end. Unless {@code ordered}, the rows count as a multiset. */
+    public static Digest of(ResultSet result, boolean ordered) throws SQLException {
+        ResultSetMetaData columns = result.getMetaData();
+        int[] types = new int[columns.getColumnCount()];
+        for (int i = 0; i < types.length; i++) {
+            types[i] = columns.getColumnType(i + 1);
+        }
+        long rows = 0;
+        long hash = 0;
+        while (result.next()) {
+            long row = ordered ? rows : 0;
+            for (int i = 0; i < types.length; i++) {
+                long cell = cell(result, i + 1, types[i]);
+                row = mix(row, result.wasNull() ? NULL : cell);
+            }
+            hash += row;
+            rows++;
+        }
+        return new Digest(rows, hash);
+    }
+
+    private static long cell(ResultSet result, int column, int type) throws SQLException {
+        return switch (type) {
+            case Types.VARCHAR -> text(result.getString(column));
+            case Types.DOUBLE -> Double.doubleToLongBits(result.getDouble(column));
+            case Types.TIMESTAMP -> time(result.getObject(column, LocalDateTime.class));
+            default -> result.getLong(column);
+        };
+    }
+
+    private static long text(String text) {
+        long hash = 0xcbf29ce484222325L;
+        for (int i = 0; text != null && i < text.length(); i++) {
+            hash = (hash ^ text.charAt(i)) * 0x100000001b3L; // FNV-1a
+        }
+        return hash;
+    }
+
+    private static long time(LocalDateTime time) {
+        return time == null ? 0 : time.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+
+    private static long mix(long hash, long value) {
+        return new SplittableRandom(hash * 31 + value).nextLong();
+    }
+}

@@ -1,0 +1,83 @@
+package io.cutline.harness.history;
+
+import io.cutline.harness.workload.QueryKind;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+
+/**
+ * The outcome of replaying answers.
+ *
+ * @param answers how many there were, checked or not
+ * @param wrong a description of each wrong one
+ */
+public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<String> wrong) {
+    /** DuckDB spreads a query over cores itself, but plans it on one. */
+    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
+    public static Verdict unchecked(List<Answer> answers) {
+        return new Verdict(answers.size(), Map.of(), List.of());
+    }
+
+    /** Checks answers in random order, the kinds of query taking turns, until all are done or the time is up. */
+    public static Verdict of(List<Answer> answers, Replay replay, Duration allowed) {
+        Queue<Answer> pending = new ConcurrentLinkedQueue<>(inTurns(answers));
+        Map<QueryKind, Long> checked = new ConcurrentHashMap<>();
+        Queue<String> wrong = new ConcurrentLinkedQueue<>();
+        long start = System.nanoTime();
+        IntStream.range(0, THREADS).parallel().forEach(_ -> {
+            for (Answer answer = pending.poll(); answer != null; answer = pending.poll()) {
+                faultOf(answer, replay).ifPresent(wrong::add);
+                checked.merge(answer.query().kind(), 1L, Long::sum);
+                if (Duration.ofNanos(System.nanoTime() - start).compareTo(allowed) > 0) {
+                    break;
+                }
+            }
+        });
+        return new Verdict(answers.size(), new TreeMap<>(checked), List.copyOf(wrong));
+    }
+
+    public long checked() {
+        return checkedByKind.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static List<Answer> inTurns(List<Answer> answers) {
+        record Turn(int number, Answer answer) {}
+        List<Answer> shuffled = new ArrayList<>(answers);
+        Collections.shuffle(shuffled);
+        Map<QueryKind, Integer> seen = new EnumMap<>(QueryKind.class);
+        List<Turn> turns = new ArrayList<>();
+        for (Answer answer : shuffled) {
+            turns.add(new Turn(seen.merge(answer.query().kind(), 1, Integer::sum), answer));
+        }
+        return turns.stream()
+                .sorted(Comparator.comparingInt(Turn::number))
+                .map(Turn::answer)
+                .toList();
+    }
+
+    private static Optional<String> faultOf(Answer answer, Replay replay) {
+        String fault;
+        try {
+            Digest right = replay.answer(answer.query(), answer.seqNos());
+            if (right.equals(answer.digest())) {
+                return Optional.empty();
+            }
+            fault = "got " + answer.digest() + ", expected " + right;
+        } catch (SQLException e) {
+            fault = "cannot be replayed: " + e.getMessage();
+        }
+        return Optional.of("%s%n%s%nat %s".formatted(fault, answer.query().inlined(), answer.seqNos()));
+    }
+}

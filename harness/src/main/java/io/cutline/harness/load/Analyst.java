@@ -1,0 +1,124 @@
+package io.cutline.harness.load;
+
+import io.cutline.harness.client.Cut;
+import io.cutline.harness.client.Router;
+import io.cutline.harness.history.Answer;
+import io.cutline.harness.history.Digest;
+import io.cutline.harness.workload.Query;
+import io.cutline.harness.workload.QueryKind;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Properties;
+
+/** One SQL connection, which moves to another node while its own is down. For one thread at a time. */
+final class Analyst {
+    private static final int EXPORT_FETCH_ROWS = 50_000;
+
+    private final Router router;
+    private final int number;
+    private final QueryLoad.Settings settings;
+    private volatile Connection connection;
+    private int node;
+
+    /** @param done when the last row came */
+    record Reply(Answer answer, long cutAgeMillis, long done) {}
+
+    Analyst(Router router, int number, QueryLoad.Settings settings) {
+        this.router = router;
+        this.number = number;
+        this.settings = settings;
+    }
+
+    /** The node that was last connected to, or tried. */
+    int node() {
+        return node;
+    }
+
+    boolean isConnected() {
+        return connection != null;
+    }
+
+    /** Makes sure of a connection to the node that the router now chooses. */
+    void connect() throws SQLException {
+        int chosen = router.choose(number);
+        if (isConnected() && chosen == node) {
+            return;
+        }
+        disconnect();
+        node = chosen;
+        var properties = new Properties();
+        properties.setProperty("loginTimeout", "30");
+        try {
+            connection = DriverManager.getConnection(router.node(node).jdbcUrl(), properties);
+            try (Statement statement = connection.createStatement()) {
+                statement.execute("SET cutline.cache = " + (settings.cache() ? "on" : "off"));
+            }
+        } catch (SQLException e) {
+            giveUpNode();
+            throw e;
+        }
+    }
+
+    /** After a failure, {@link #isConnected} tells whether the node refused the query or went away. */
+    Reply ask(Query query, Schedule clock) throws SQLException {
+        if (!isConnected() || !router.isUp(node)) {
+            connect();
+        }
+        Connection used = connection;
+        try {
+            // The driver fetches rows in portions only inside a transaction.
+            used.setAutoCommit(query.kind() != QueryKind.EXPORT);
+            Digest digest = execute(used, query);
+            long done = clock.now();
+            Cut cut = Cut.last(used);
+            used.setAutoCommit(true);
+            return new Reply(new Answer(query, cut.seqNos(), digest), cut.ageMillis(), done);
+        } catch (SQLException e) {
+            if (used.isClosed()) {
+                giveUpNode();
+            } else if (!used.getAutoCommit()) {
+                used.rollback();
+            }
+            throw e;
+        }
+    }
+
+    private Digest execute(Connection used, Query query) throws SQLException {
+        try (PreparedStatement statement = used.prepareStatement(
+                settings.inline() ? query.inlined() : query.kind().sql())) {
+            for (int i = 0; !settings.inline() && i < query.parameters().size(); i++) {
+                statement.setObject(i + 1, query.parameters().get(i));
+            }
+            statement.setFetchSize(EXPORT_FETCH_ROWS);
+            try (ResultSet rows = statement.executeQuery()) {
+                return Digest.of(rows, query.kind().isOrdered());
+            }
+        }
+    }
+
+    private void giveUpNode() {
+        router.suspect(node);
+        disconnect();
+    }
+
+    private void disconnect() {
+        abort();
+        connection = null;
+    }
+
+    /** Breaks the connection, and with it a query in flight. May be called from any thread. */
+    void abort() {
+        Connection open = connection;
+        try {
+            if (open != null) {
+                open.abort(Runnable::run);
+            }
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package io.cutline.harness.load;
+
+import io.cutline.harness.client.Json;
+import io.cutline.harness.client.Node;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.client.Router;
+import io.cutline.harness.load.BulkClient.Outcome;
+import io.cutline.harness.workload.Dataset;
+import io.cutline.harness.workload.Table;
+import io.cutline.harness.workload.Write;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Creates a profile's indices and fills them. */
+public final class Loader {
+    private static final int BULK_SIZE = 5_000;
+    private static final int BULKS_PER_NODE = 3;
+    private static final int TOO_MANY_REQUESTS = 429;
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration BACK_OFF = Duration.ofMillis(100);
+
+    private final Router router;
+    private final Dataset data;
+    private final RestClient rest;
+    private final BulkClient bulks;
+
+    public Loader(Router router, Dataset data) {
+        this.router = router;
+        this.data = data;
+        rest = router.node(0).rest();
+        bulks = new BulkClient(router, PATIENCE);
+    }
+
+    /**
+     * Fails if one of the indices exists: it may be somebody's own.
+     *
+     * @param progress is told, from many threads, how many documents are saved so far
+     */
+    public void load(int replicas, LongConsumer progress) {
+        data.profile().tables().forEach(table -> create(table, replicas));
+        rest.awaitGreen(PATIENCE);
+        var saved = new AtomicLong();
+        for (Table table : data.profile().tables()) {
+            fill(table, count -> progress.accept(saved.addAndGet(count)));
+        }
+        rest.post("/_refresh", "").require();
+        for (Table table : data.profile().tables()) {
+            long count = rest.get("/" + table.index() + "/_count")
+                    .require()
+                    .required("count")
+                    .asLong();
+            if (count != data.profile().documents(table)) {
+                throw new IllegalStateException("%s has %d documents after the load, not %d"
+                        .formatted(table.index(), count, data.profile().documents(table)));
+            }
+        }
+    }
+
+    /** Returns once every node has a cut with the whole load in it. Replay knows no earlier ones. */
+    public void awaitCut() {
+        String query = data.profile().tables().stream()
+                .map(table -> "SELECT count(*) FROM " + table.index())
+                .collect(Collectors.joining(" UNION ALL "));
+        for (Node node : router.nodes()) {
+            node.rest()
+                    .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                    .require();
+        }
+    }
+
+    private void create(Table table, int replicas) {
+        Map<String, Object> properties = new LinkedHashMap<>();
+        table.fields().forEach(field -> properties.put(field.name(), Map.of("type", field.type())));
+        var settings = Map.of(
+                "number_of_shards",
+                data.profile().shards(table),
+                "number_of_replicas",
+                replicas,
+                "refresh_interval",
+                "1s");
+        rest.put(
+                        "/" + table.index(),
+                        Json.write(Map.of("settings", settings, "mappings", Map.of("properties", properties))))
+                .require();
+    }
+
+    private void fill(Table table, LongConsumer saved) {
+        int documents = data.profile().documents(table);
+        var next = new AtomicInteger();
+        Runnable sender = () -> {
+            for (int from = next.getAndAdd(BULK_SIZE); from < documents; from = next.getAndAdd(BULK_SIZE)) {
+                List<Write> writes = IntStream.range(from, Math.min(from + BULK_SIZE, documents))
+                        .mapToObj(id -> data.document(table, id))
+                        .toList();
+                save(writes);
+                saved.accept(writes.size());
+            }
+        };
+        Threads.runAll(Collections.nCopies(BULKS_PER_NODE * router.nodes().size(), sender));
+    }
+
+    /** Sends again what was not saved, which is harmless while each id has only one version. */
+    private void save(List<Write> writes) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        List<Write> pending = writes;
+        while (true) {
+            List<Outcome> outcomes = bulks.send(pending).outcomes();
+            List<Write> unsaved = new ArrayList<>();
+            for (int i = 0; i < outcomes.size(); i++) {
+                Outcome outcome = outcomes.get(i);
+                if (!(outcome instanceof Outcome.Applied)) {
+                    boolean hopeless =
+                            outcome instanceof Outcome.Refused refused && refused.status() != TOO_MANY_REQUESTS;
+                    if (hopeless || System.nanoTime() > deadline) {
+                        throw new IllegalStateException(
+                                "cannot load " + pending.get(i).path() + ": " + outcome);
+                    }
+                    unsaved.add(pending.get(i));
+                }
+            }
+            if (unsaved.isEmpty()) {
+                return;
+            }
+            pending = unsaved;
+            LockSupport.parkNanos(BACK_OFF.toNanos());
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package io.cutline.harness.load;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** The clock of one run. The warm-up has negative times, and the timed part runs from 0 to {@link #end}. */
+public final class Schedule {
+    private final long origin;
+    private final long start;
+    private volatile long end;
+
+    /** A run whose warm-up begins now. */
+    public Schedule(Duration warmUp, Duration timed) {
+        start = -warmUp.toNanos();
+        origin = System.nanoTime() - start;
+        end = timed.toNanos();
+    }
+
+    /** A run that goes on until {@link #stop}. */
+    public static Schedule endless() {
+        return new Schedule(Duration.ZERO, Duration.ofNanos(Long.MAX_VALUE));
+    }
+
+    public long now() {
+        return System.nanoTime() - origin;
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public void stop() {
+        end = now();
+    }
+
+    public void sleepUntil(long time) {
+        for (long left = time - now(); left > 0; left = time - now()) {
+            LockSupport.parkNanos(left);
+        }
+    }
+
+    /**
+     * Calls {@code arrival} with each planned time of a Poisson process, when that time has come. The plan takes no
+     * notice of how late the calls are, which is what makes the loop open.
+     */
+    void poisson(double perSecond, RandomGenerator random, LongConsumer arrival) {
+        double meanGap = TimeUnit.SECONDS.toNanos(1) / perSecond;
+        for (double planned = start + meanGap * random.nextExponential();
+                planned < (double) end;
+                planned += meanGap * random.nextExponential()) {
+            sleepUntil((long) planned);
+            arrival.accept((long) planned);
+        }
+    }
+}

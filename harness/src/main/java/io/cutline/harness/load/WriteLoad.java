@@ -1,0 +1,88 @@
+package io.cutline.harness.load;
+
+import io.cutline.harness.client.Router;
+import io.cutline.harness.history.History;
+import io.cutline.harness.load.BulkClient.Outcome;
+import io.cutline.harness.workload.Write;
+import io.cutline.harness.workload.WriteMix;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** Offers bulks of 100 to 1,000 writes in an open loop, and keeps the history. A failed write is not sent again. */
+public final class WriteLoad implements AutoCloseable {
+    private static final int SMALLEST_BULK = 100;
+    private static final int LARGEST_BULK = 1_000;
+    private static final int MOST_IN_FLIGHT = 1_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final long LOOK_UP_MINUTES = 3;
+
+    private final WriteMix mix;
+    private final History history;
+    private final BulkClient bulks;
+    private final Doubts doubts;
+    private final ScheduledExecutorService lookUps =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+
+    public WriteLoad(Router router, WriteMix mix, History history) {
+        this.mix = mix;
+        this.history = history;
+        bulks = new BulkClient(router, TIMEOUT);
+        doubts = new Doubts(router, history);
+        lookUps.scheduleWithFixedDelay(doubts::lookUp, LOOK_UP_MINUTES, LOOK_UP_MINUTES, TimeUnit.MINUTES);
+    }
+
+    /** Returns when the schedule has ended and every bulk is answered or given up. {@code samples} is called from many threads. */
+    public void run(Schedule schedule, double writesPerSecond, RandomGenerator random, Consumer<Sample.Bulk> samples) {
+        var inFlight = new InFlight(MOST_IN_FLIGHT);
+        schedule.poisson(writesPerSecond * 2 / (SMALLEST_BULK + LARGEST_BULK), random, planned -> {
+            int size = random.nextInt(SMALLEST_BULK, LARGEST_BULK + 1);
+            if (!inFlight.offer(() -> samples.accept(send(size, planned, schedule)))) {
+                samples.accept(new Sample.Bulk(Sample.Timing.unsent(planned), "too many bulks in flight", size, 0, 0));
+            }
+        });
+        inFlight.drain();
+    }
+
+    private Sample.Bulk send(int size, long planned, Schedule schedule) {
+        List<Write> writes = mix.draw(size);
+        long sent = schedule.now();
+        BulkClient.Reply reply = bulks.send(writes);
+        var timing = new Sample.Timing(reply.node(), planned, sent, schedule.now());
+        int refused = 0;
+        int unknown = 0;
+        String error = null;
+        for (int i = 0; i < size; i++) {
+            Write write = writes.get(i);
+            switch (reply.outcomes().get(i)) {
+                case Outcome.Applied(int shard, long seqNo) -> {
+                    history.applied(write, shard, seqNo);
+                    mix.settled(write, true);
+                }
+                case Outcome.Absent() -> mix.settled(write, true);
+                case Outcome.Refused(int _, String reason) -> {
+                    mix.settled(write, false);
+                    refused++;
+                    error = reason;
+                }
+                case Outcome.Unknown(String reason) -> {
+                    doubts.add(write);
+                    unknown++;
+                    error = reason;
+                }
+            }
+        }
+        return new Sample.Bulk(timing, error, size, size - refused - unknown, unknown);
+    }
+
+    /** Completes the history, so call it after the last query has been answered. */
+    @Override
+    public void close() {
+        lookUps.close();
+        doubts.resolve();
+    }
+}

@@ -1,0 +1,106 @@
+package io.cutline.harness.report;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.cutline.harness.client.Json;
+import io.cutline.harness.history.Verdict;
+import io.cutline.harness.load.Sample;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The result of a benchmark, in the shape of its JSON file.
+ *
+ * @param aroundFault the time before a fault, and the 30 seconds around it and around the node's return
+ * @param errors the commonest reasons for failed requests, warm-up included, and how often each came
+ */
+public record Report(
+        Setup setup,
+        Window timed,
+        Cost cost,
+        List<Step> timeline,
+        List<Outage> outages,
+        Map<String, Window> aroundFault,
+        Map<String, Long> errors,
+        Verdict verdict) {
+    private static final int LEAD_SECONDS = 5;
+    private static final int TRAIL_SECONDS = 25;
+    private static final int ERRORS_SHOWN = 8;
+    private static final int ERROR_CHARS = 300;
+
+    /** What the timed part took. */
+    public record Cost(double cpuSeconds, double cores, long peakRssMb, double generatorCores) {}
+
+    /** One line of the timeline: the stretch that ends with {@code usage}. */
+    public record Step(Window window, double cores, Usage usage) {}
+
+    public static Report of(Recording run, Verdict verdict) {
+        return new Report(
+                run.setup(),
+                Window.of(run),
+                cost(run.usage()),
+                timeline(run),
+                run.outages(),
+                aroundFault(run),
+                errors(run),
+                verdict);
+    }
+
+    public void write(Path file) throws IOException {
+        Json.MAPPER
+                .copy()
+                .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                .writerWithDefaultPrettyPrinter()
+                .writeValue(file.toFile(), this);
+    }
+
+    private static Cost cost(List<Usage> usage) {
+        Usage last = usage.getLast();
+        long peak = usage.stream().mapToLong(Usage::peakRssMb).max().orElseThrow();
+        return new Cost(
+                last.cpuSeconds(), last.cpuSeconds() / last.second(), peak, last.generatorCpuSeconds() / last.second());
+    }
+
+    private static List<Step> timeline(Recording run) {
+        List<Step> steps = new ArrayList<>();
+        int second = 0;
+        double cpuSeconds = 0;
+        for (Usage usage : run.usage()) {
+            double cores = (usage.cpuSeconds() - cpuSeconds) / (usage.second() - second);
+            steps.add(new Step(Window.of(run, second, usage.second()), cores, usage));
+            second = usage.second();
+            cpuSeconds = usage.cpuSeconds();
+        }
+        return steps;
+    }
+
+    private static Map<String, Window> aroundFault(Recording run) {
+        Map<String, Window> windows = new LinkedHashMap<>();
+        for (Outage outage : run.outages()) {
+            double from = outage.from() / 1e9;
+            double back = outage.back() / 1e9;
+            // Queries planned in the last second before the fault may still be running when it comes.
+            windows.put("healthy", Window.of(run, 0, from - 1));
+            windows.put("fault", Window.of(run, from - LEAD_SECONDS, from + TRAIL_SECONDS));
+            windows.put("return", Window.of(run, back - LEAD_SECONDS, back + TRAIL_SECONDS));
+        }
+        return windows;
+    }
+
+    private static Map<String, Long> errors(Recording run) {
+        Map<String, Long> counts = Stream.<Sample>concat(run.joins().stream(), run.bulks().stream())
+                .filter(sample -> !sample.ok())
+                .map(Sample::error)
+                .collect(Collectors.groupingBy(
+                        error -> error.substring(0, Math.min(error.length(), ERROR_CHARS)), Collectors.counting()));
+        return counts.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(ERRORS_SHOWN)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum, LinkedHashMap::new));
+    }
+}

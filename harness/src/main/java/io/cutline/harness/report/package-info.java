@@ -1,0 +1,2 @@
+/** Turns what load generators recorded into figures. */
+package io.cutline.harness.report;

@@ -1,0 +1,67 @@
+package io.cutline.harness.workload;
+
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Draws queries by their shares, each with fresh parameters. Immutable. */
+public final class QueryMix {
+    private static final Weighted COUNTRY = Weighted.zipf(Terms.COUNTRIES.size(), 1);
+    private static final Weighted CATEGORY = Weighted.zipf(Terms.CATEGORIES.size(), 1);
+
+    private final Dataset data;
+    private final List<QueryKind> kinds;
+    private final Weighted shares;
+
+    /** The profile's own mix. */
+    public QueryMix(Dataset data) {
+        this(data, sharesOf(data.profile()));
+    }
+
+    /** @param shares need not add up to anything */
+    public QueryMix(Dataset data, Map<QueryKind, Double> shares) {
+        this.data = data;
+        kinds = shares.keySet().stream().sorted().toList();
+        this.shares = new Weighted(kinds.stream().mapToDouble(shares::get).toArray());
+    }
+
+    private static Map<QueryKind, Double> sharesOf(Profile profile) {
+        if (profile == Profile.EXPLOSION) {
+            return Map.of(QueryKind.AGGREGATE, 80.0, QueryKind.EXPORT, 20.0);
+        }
+        return Map.of(
+                QueryKind.LATEST, 30.0,
+                QueryKind.SPEND, 25.0,
+                QueryKind.TOP, 15.0,
+                QueryKind.BUYER, 15.0,
+                QueryKind.SEARCH, 8.0,
+                QueryKind.THREEWAY, profile.tables().contains(Table.BUYERS) ? 5.0 : 0,
+                QueryKind.IDLE, 1.9,
+                QueryKind.EXPORT, 0.1);
+    }
+
+    public Query draw(RandomGenerator random) {
+        return draw(kinds.get(shares.draw(random)), random);
+    }
+
+    public Query draw(QueryKind kind, RandomGenerator random) {
+        String country = Terms.COUNTRIES.get(COUNTRY.draw(random));
+        double rating = 3 + random.nextInt(4) / 2.0;
+        long secondsBack = random.nextLong(
+                Duration.ofDays(7).toSeconds(), Duration.ofDays(365).toSeconds());
+        var since = LocalDateTime.ofEpochSecond(Dataset.NOW_MILLIS / 1000 - secondsBack, 0, ZoneOffset.UTC);
+        return switch (kind) {
+            case LATEST -> Query.of(kind, country, rating);
+            case SPEND -> Query.of(kind, country, rating, since);
+            case TOP -> Query.of(kind, Terms.CATEGORIES.get(CATEGORY.draw(random)));
+            case BUYER -> Query.of(kind, data.buyerId(random), since);
+            case SEARCH -> Query.of(kind, data.word(random));
+            case THREEWAY -> Query.of(kind, country, rating, Terms.any(Terms.TIERS, random), since);
+            case IDLE -> Query.of(kind, country, since);
+            case EXPORT, AGGREGATE -> Query.of(kind);
+        };
+    }
+}

@@ -1,0 +1,115 @@
+package io.cutline.harness.workload;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws writes: 35% new orders, 25% order updates, 35% order deletes, 5% supplier changes. Thread-safe.
+ *
+ * <p>An id is drawn again only after {@link #settled}. So an id has one write in flight at most, and one whose outcome
+ * is unknown is left alone, for a {@code GET} to tell what became of it.
+ */
+public final class WriteMix {
+    private static final int TRIES = 100;
+    /** Most updates go to the newest twentieth of the orders. */
+    private static final int RECENT_PART = 20;
+    /** Inserts, deletes and changes of domain are each a fiftieth of the supplier changes. */
+    private static final int RARE_PART = 50;
+
+    private final Dataset data;
+    private final Share share;
+    private final RandomGenerator random;
+    private final int recentSlots;
+    private final int supplierSlots;
+    private final BitSet deletedOrders = new BitSet();
+    private final BitSet busyOrders = new BitSet();
+    private final BitSet busySuppliers = new BitSet();
+    private int oldestOrder;
+    private int nextOrder;
+
+    public WriteMix(Dataset data, Share share, RandomGenerator random) {
+        this.data = data;
+        this.share = share;
+        this.random = random;
+        nextOrder = share.slotsBelow(data.profile().documents(Table.ORDERS));
+        recentSlots = nextOrder / RECENT_PART;
+        supplierSlots = share.slotsBelow(data.profile().documents(Table.SUPPLIERS));
+    }
+
+    /** Takes note of an order that an earlier run wrote. */
+    public synchronized void recall(int orderId, boolean deleted) {
+        if (share.owns(orderId)) {
+            nextOrder = Math.max(nextOrder, share.slot(orderId) + 1);
+            if (deleted) {
+                deletedOrders.set(share.slot(orderId));
+            }
+        }
+    }
+
+    public synchronized List<Write> draw(int count) {
+        oldestOrder = deletedOrders.nextClearBit(oldestOrder);
+        List<Write> writes = new ArrayList<>(count);
+        while (writes.size() < count) {
+            draw().ifPresent(write -> {
+                busy(write).set(share.slot(write.id()));
+                writes.add(write);
+            });
+        }
+        return writes;
+    }
+
+    /** Frees the id of a write that is known to be applied, or known not to be. */
+    public synchronized void settled(Write write, boolean applied) {
+        int slot = share.slot(write.id());
+        busy(write).clear(slot);
+        if (applied && write.isDelete() && write.table() == Table.ORDERS) {
+            deletedOrders.set(slot);
+        }
+    }
+
+    private Optional<Write> draw() {
+        double lot = random.nextDouble();
+        if (lot < 0.35) {
+            return Optional.of(data.document(Table.ORDERS, share.id(nextOrder++)));
+        }
+        if (lot < 0.60) {
+            int from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
+            return liveOrder(from)
+                    .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)));
+        }
+        if (lot < 0.95) {
+            return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));
+        }
+        return Optional.of(supplierChange()).filter(write -> !busySuppliers.get(share.slot(write.id())));
+    }
+
+    private Optional<Integer> liveOrder(int from) {
+        for (int i = 0; i < TRIES && from < nextOrder; i++) {
+            int slot = random.nextInt(from, nextOrder);
+            if (!deletedOrders.get(slot) && !busyOrders.get(slot)) {
+                return Optional.of(share.id(slot));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Each change starts from the supplier as loaded, so the data keeps its shape however long the writes go on. */
+    private Write supplierChange() {
+        Write loaded = data.document(Table.SUPPLIERS, share.id(random.nextInt(supplierSlots)));
+        return switch (random.nextInt(RARE_PART)) {
+            case 0 ->
+                data.document(Table.SUPPLIERS, share.id(supplierSlots + random.nextInt(supplierSlots / RARE_PART + 1)));
+            case 1 -> Write.delete(Table.SUPPLIERS, loaded.id());
+            case 2 -> loaded.with("domain", data.anyDomain(random));
+            case 3, 4 -> loaded.with("country", Dataset.country(random));
+            default -> loaded.with("rating", Dataset.rating(random));
+        };
+    }
+
+    private BitSet busy(Write write) {
+        return write.table() == Table.ORDERS ? busyOrders : busySuppliers;
+    }
+}

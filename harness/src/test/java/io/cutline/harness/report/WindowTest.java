@@ -1,0 +1,77 @@
+package io.cutline.harness.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.harness.load.Sample;
+import io.cutline.harness.workload.Profile;
+import io.cutline.harness.workload.QueryKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class WindowTest {
+    private static final long MS = 1_000_000;
+    private static final Setup TEN_SECONDS = new Setup(Profile.SMALL, 1, 3, false, false, 10, 100, 10, 0);
+
+    private final List<Sample.Join> joins = new ArrayList<>();
+    private final List<Sample.Bulk> bulks = new ArrayList<>();
+    private final List<Outage> outages = new ArrayList<>();
+
+    @Test
+    void latencyCountsFromThePlannedTimeAndLeavesOutTheWarmUp() {
+        join(new Sample.Timing(0, -5 * MS, 0, 900 * MS), null);
+        join(new Sample.Timing(0, 100 * MS, 130 * MS, 140 * MS), null);
+        assertThat(window().joins()).isEqualTo(new Spread(1, 40, 40, 40, 40));
+        assertThat(window().lateness().max()).isEqualTo(30);
+    }
+
+    @Test
+    void aFailureIsInfinitelySlow() {
+        IntStream.range(0, 99).forEach(i -> join(timing(0, i, i + 5), null));
+        join(timing(0, 100, 101), "refused");
+        assertThat(window().joins())
+                .isEqualTo(new Spread(100, 5, 5, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
+    }
+
+    @Test
+    void workThatEndsAfterTheRunIsNotAchieved() {
+        join(timing(0, 9_000, 9_500), null);
+        join(timing(0, 9_000, 12_000), null);
+        assertThat(window().joinsPerSecond()).isEqualTo(0.1);
+    }
+
+    @Test
+    void onlyQueriesOnTheVictimWhileItIsDownAreCountedApart() {
+        outages.add(new Outage(Outage.Kind.KILL, 1, 2_000 * MS, 6_000 * MS));
+        join(timing(1, 1_990, 2_010), "broken");
+        join(timing(1, 1_000, 1_010), null);
+        join(timing(1, 7_000, 7_010), "refused after the return");
+        join(timing(0, 3_000, 3_010), "refused elsewhere");
+        assertThat(window().onVictim().count()).isEqualTo(1);
+        assertThat(window().failedJoins()).isEqualTo(2);
+    }
+
+    @Test
+    void aStallLastsUntilABulkIsSavedWhole() {
+        LongStream.of(1, 2, 3, 7, 8, 9)
+                .forEach(second ->
+                        bulks.add(new Sample.Bulk(timing(0, 1_000 * second - 10, 1_000 * second), null, 100, 100, 0)));
+        bulks.add(new Sample.Bulk(timing(0, 5_000, 5_010), "no leader", 200, 120, 80));
+        assertThat(window().writeStallMillis()).isEqualTo(4_000);
+        assertThat(window().acknowledgedShare()).isEqualTo(0.9);
+    }
+
+    private Window window() {
+        return Window.of(new Recording(TEN_SECONDS, joins, bulks, List.of(), List.of(), outages));
+    }
+
+    private void join(Sample.Timing timing, String error) {
+        joins.add(new Sample.Join(timing, error, QueryKind.LATEST, false, 1, 0));
+    }
+
+    private static Sample.Timing timing(int node, long plannedMillis, long doneMillis) {
+        return new Sample.Timing(node, plannedMillis * MS, plannedMillis * MS, doneMillis * MS);
+    }
+}
