@@ -1,22 +1,89 @@
 package io.cutline.cluster;
 
+import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.recovery.Keeper;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node of the index tier. */
-@SuppressWarnings("DoNotCallSuggester")
 public final class ClusterNode implements AutoCloseable {
-    private ClusterNode() {}
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
+
+    /** In the order of closing. */
+    private final Deque<AutoCloseable> parts;
+
+    private final NettyTransport transport;
+    private final ShardStore shardStore;
+    private final Discovery discovery;
+    private final MetadataClient catalog;
+    private final MetadataService metadata;
+    private final DataService data;
+    private final Documents documents;
+    private final Keeper keeper;
+    private final ClusterAdmin admin;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    private ClusterNode(NodeConfig config, MeterRegistry meters, Deque<AutoCloseable> parts) throws IOException {
+        this.parts = parts;
+        NodeInfo self = new NodeInfo(config.name(), config.transport(), config.http(), config.sql(), true, false);
+        DataFolder folder = own(DataFolder.open(config.data(), config.name()));
+        transport = own(new NettyTransport(config.name(), config.bind()));
+        shardStore = own(new LuceneShardStore(System::nanoTime));
+        RaftHost raft = null; // RatisHost
+        Scheduler scheduler = own(new ThreadScheduler("metadata"));
+        discovery = own(new Discovery(self, config.seeds(), transport, folder));
+        catalog = new MetadataClient(
+                self,
+                transport,
+                scheduler,
+                () -> discovery.roster().map(roster -> roster.group().hosts()).orElse(List.of()));
+        metadata = new MetadataService(transport, raft, scheduler, config.rebuildAfter(), new SecureRandom());
+        data = own(new DataService(transport, catalog, raft, shardStore, config.data(), InstantSource.system()));
+        documents = new Documents(transport, own(new ThreadScheduler("documents")), catalog);
+        catalog.listen(discovery::update);
+        keeper = own(new Keeper(
+                transport, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
+        admin = own(new ClusterAdmin(catalog, discovery::roster, new CopyCalls(transport), documents));
+        meters.gauge("cutline.metadata.version", catalog, client ->
+                (double) client.state().version());
+        discovery.start(catalog::leader);
+        catalog.start();
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
 
     /**
      * Locks the data folder and listens, then joins the cluster in the background.
@@ -24,52 +91,81 @@ public final class ClusterNode implements AutoCloseable {
      * @throws IOException with a message for the operator, if the folder or the port cannot be used
      */
     public static ClusterNode start(NodeConfig config, MeterRegistry meters) throws IOException {
-        throw new IOException("not assembled yet");
+        Deque<AutoCloseable> parts = new ArrayDeque<>();
+        try {
+            return new ClusterNode(config, meters, parts);
+        } catch (IOException | RuntimeException e) {
+            closeAll(parts);
+            throw e;
+        }
     }
 
-    /** Completes when the node is in the metadata. Until then the catalog is empty, and the health is red. */
+    /** Completes when the node is in the metadata. Until then the catalog may be empty. */
     public CompletableFuture<Void> joined() {
-        throw new UnsupportedOperationException();
+        return catalog.joined().copy();
     }
 
     /** Completes, with a message for the operator, if the node must exit: its folder is another cluster's, say. */
     public CompletableFuture<String> refused() {
-        throw new UnsupportedOperationException();
+        return discovery.refused().applyToEither(catalog.refused(), reason -> reason);
     }
 
     public Optional<UUID> clusterId() {
-        throw new UnsupportedOperationException();
+        return discovery.roster().map(Roster::cluster);
     }
 
     public Transport transport() {
-        throw new UnsupportedOperationException();
+        return transport;
     }
 
     public Catalog catalog() {
-        throw new UnsupportedOperationException();
+        return catalog;
     }
 
     public Bulletin bulletin() {
-        throw new UnsupportedOperationException();
+        return metadata;
     }
 
     public ShardStore shardStore() {
-        throw new UnsupportedOperationException();
-    }
-
-    public Documents documents() {
-        throw new UnsupportedOperationException();
+        return shardStore;
     }
 
     public DataService data() {
-        throw new UnsupportedOperationException();
+        return data;
+    }
+
+    public Documents documents() {
+        return documents;
     }
 
     public Admin admin() {
-        throw new UnsupportedOperationException();
+        return admin;
     }
 
-    /** Hands over what this node leads, then stops. */
+    /** Hands over what this node leads and checkpoints its copies, then stops. */
     @Override
-    public void close() {}
+    public void close() {
+        if (!closed.getAndSet(true)) {
+            keeper.handOver();
+            data.checkpointNow();
+            closeAll(parts);
+        }
+    }
+
+    /** Stops with no hand-over and no checkpoint, much as a crash would. */
+    void halt() {
+        if (!closed.getAndSet(true)) {
+            closeAll(parts);
+        }
+    }
+
+    private static void closeAll(Deque<AutoCloseable> parts) {
+        for (AutoCloseable part : parts) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.warn("Could not close {}", part, e);
+            }
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.Replica;
 import io.cutline.core.ErrorCode;
 import io.cutline.shard.Shard;
 import java.io.IOException;
@@ -9,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** This node's copy of one group: its shards, and its member of the Raft group that feeds them. */
-public final class GroupCopy implements AutoCloseable {
+public final class GroupCopy implements Replica {
     private final GroupMachine machine;
     private final Timeline timeline;
     private final RaftCopy raft;
@@ -32,16 +33,19 @@ public final class GroupCopy implements AutoCloseable {
         this.onClose = onClose;
     }
 
+    @Override
     public RaftCopy raft() {
         return raft;
     }
 
     /** The number of documents in each shard, in order. */
+    @Override
     public long[] documentCounts() {
         return machine.files().shards().stream().mapToLong(Shard::count).toArray();
     }
 
     /** Reads the committed files against their checksums, and throws CorruptCopyException if one is damaged. */
+    @Override
     public void verify() throws IOException {
         machine.files().verify();
     }

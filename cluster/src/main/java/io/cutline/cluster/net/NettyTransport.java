@@ -88,6 +88,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
         addresses.put(node, address);
     }
 
+    /** As {@link #learn}, for hearsay, which must not replace what is known. */
+    public void learnIfUnknown(String node, String address) {
+        addresses.putIfAbsent(node, address);
+    }
+
     /** From now on, nodes that have joined any other cluster are refused, and refuse this one. */
     public void joinCluster(UUID cluster) {
         services.joinCluster(cluster);
@@ -116,7 +121,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 node, reply -> send(new Route(Optional.of(node), address, rpc.lane()), rpc, request, timeout, reply));
     }
 
-    /** As {@link #call}, to whichever node is at {@code host:port}. */
+    /** As {@link #call}, to whichever node is at {@code host:port}, of whichever cluster. */
     public <Q, R> CompletableFuture<R> callAddress(String address, Rpc<Q, R> rpc, Q request, Duration timeout) {
         return guarded(
                 address, reply -> send(new Route(Optional.empty(), address, rpc.lane()), rpc, request, timeout, reply));
@@ -136,7 +141,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private <Q, R> void send(Route route, Rpc<Q, R> rpc, Q request, Duration timeout, CompletableFuture<R> reply) {
         long id = lastCallId.incrementAndGet();
-        ByteBuf frame = new Frame.Request(id, services.cluster(), rpc.name())
+        ByteBuf frame = new Frame.Request(id, route.node().flatMap(_ -> services.cluster()), rpc.name())
                 .encode(out -> rpc.request().write(out, request));
         connections
                 .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)

@@ -30,6 +30,12 @@ public interface Admin {
      */
     CompletableFuture<Void> acceptDataLoss(String index);
 
+    /**
+     * Lets the metadata, if it has no leader, go on with the voters that answer. Recent changes may be lost, and with them any index
+     * created since.
+     */
+    CompletableFuture<Void> acceptMetadataLoss();
+
     /** Asks every node how its copies are now. Never fails: without the metadata, the answer is red. */
     CompletableFuture<Health> health();
 

@@ -1,13 +1,85 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.ErrorCode;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** One version of the metadata. Each node holds a copy, which may lag. Both maps are by name. */
-public record ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices) {
+/**
+ * One version of the metadata. Each node holds a copy, which may lag. Both maps are by name, and in its order.
+ *
+ * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
+ */
+public record ClusterState(
+        long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
+
+    public ClusterState {
+        nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
+        indices = Collections.unmodifiableMap(new TreeMap<>(indices));
+    }
+
+    /** A state that no group replicates. */
+    public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices) {
+        this(version, nodes, indices, GroupInfo.unstarted(new UUID(0, 0), 0, 0, List.of()));
+    }
 
     public Optional<IndexInfo> index(String name) {
         return Optional.ofNullable(indices.get(name));
+    }
+
+    /** The index, or INDEX_NOT_FOUND. */
+    public IndexInfo requireIndex(String name) {
+        return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
+    }
+
+    public boolean isUp(String node) {
+        return nodes.containsKey(node) && nodes.get(node).up();
+    }
+
+    public Stream<GroupInfo> dataGroups() {
+        return indices.values().stream().flatMap(index -> index.groups().stream());
+    }
+
+    /** The metadata's group, and then every index's. */
+    public Stream<GroupInfo> groups() {
+        return Stream.concat(Stream.of(metadata), dataGroups());
+    }
+
+    public ClusterState withVersion(long newVersion) {
+        return new ClusterState(newVersion, nodes, indices, metadata);
+    }
+
+    public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
+        return new ClusterState(version, newNodes, indices, metadata);
+    }
+
+    public ClusterState withIndex(IndexInfo index) {
+        Map<String, IndexInfo> changed = new TreeMap<>(indices);
+        changed.put(index.name(), index);
+        return new ClusterState(version, nodes, changed, metadata);
+    }
+
+    public ClusterState withoutIndex(String name) {
+        Map<String, IndexInfo> changed = new TreeMap<>(indices);
+        changed.remove(name);
+        return new ClusterState(version, nodes, changed, metadata);
+    }
+
+    /** Makes the changes that are still current, and passes over the rest. */
+    public ClusterState withChanges(List<GroupChange> changes) {
+        Map<GroupInfo, GroupInfo> replacements = new HashMap<>();
+        changes.forEach(change -> replacements.put(change.from(), change.to()));
+        UnaryOperator<GroupInfo> replace = group -> replacements.getOrDefault(group, group);
+        Map<String, IndexInfo> changed = new TreeMap<>(indices);
+        changed.replaceAll((_, index) ->
+                index.withGroups(index.groups().stream().map(replace).toList()));
+        return new ClusterState(version, nodes, changed, replace.apply(metadata));
     }
 }

@@ -8,15 +8,53 @@ import java.util.stream.Stream;
  * A run of one index's shards that share a Raft log, and so a leader and a set of nodes.
  *
  * @param members the nodes that hold its copies
- * @param target the nodes that should. It differs from {@code members} while a copy moves
+ * @param target the nodes that should. It differs from {@code members} while a copy moves. The first should lead
+ * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their copies until the
+ *     move ends
+ * @param started false until it has had a leader. Before that it holds no write, and may be replaced
  */
-public record GroupInfo(UUID id, int firstShard, int shardCount, List<String> members, List<String> target) {
+public record GroupInfo(
+        UUID id,
+        int firstShard,
+        int shardCount,
+        List<String> members,
+        List<String> target,
+        List<String> abandoned,
+        boolean started) {
+    /** A started group. */
+    public GroupInfo(UUID id, int firstShard, int shardCount, List<String> members, List<String> target) {
+        this(id, firstShard, shardCount, members, target, List.of(), true);
+    }
+
+    public static GroupInfo unstarted(UUID id, int firstShard, int shardCount, List<String> members) {
+        return new GroupInfo(id, firstShard, shardCount, members, members, List.of(), false);
+    }
+
     public boolean holds(int shard) {
         return shard >= firstShard && shard < firstShard + shardCount;
     }
 
     /** Every node that may have a copy now. */
     public List<String> hosts() {
-        return Stream.concat(members.stream(), target.stream()).distinct().toList();
+        return Stream.of(members, target, abandoned)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    public boolean moving() {
+        return !abandoned.isEmpty() || members.size() != target.size() || !members.containsAll(target);
+    }
+
+    /** This group, started and at rest on these nodes. */
+    public GroupInfo settledOn(List<String> nodes) {
+        return new GroupInfo(id, firstShard, shardCount, nodes, nodes);
+    }
+
+    public GroupInfo movingTo(List<String> nodes) {
+        List<String> left = hosts().stream()
+                .filter(node -> !members.contains(node) && !nodes.contains(node))
+                .toList();
+        return new GroupInfo(id, firstShard, shardCount, members, nodes, left, started);
     }
 }

@@ -26,6 +26,19 @@ public record IndexInfo(
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), settings.shards());
     }
 
+    public IndexInfo withMapping(Mapping newer) {
+        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups);
+    }
+
+    public IndexInfo withGroups(List<GroupInfo> changed) {
+        return new IndexInfo(
+                name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed);
+    }
+
+    public IndexInfo inNextEpoch() {
+        return new IndexInfo(name, uuid, epoch + 1, open, settings, mapping, groups);
+    }
+
     public GroupInfo groupOf(int shard) {
         for (GroupInfo group : groups) {
             if (group.holds(shard)) {

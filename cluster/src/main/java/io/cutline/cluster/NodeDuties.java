@@ -1,0 +1,44 @@
+package io.cutline.cluster;
+
+import io.cutline.cluster.data.DataService;
+import io.cutline.cluster.discovery.Discovery;
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.meta.MetadataService;
+import io.cutline.cluster.recovery.Assignment;
+import io.cutline.cluster.recovery.Keeper;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The copies that this node should hold. The metadata's own copy goes by the roster, since it must open before there can be a leader. A
+ * data copy is neither opened nor deleted until a leader has spoken.
+ */
+record NodeDuties(String self, Discovery discovery, MetadataClient client, MetadataService metadata, DataService data)
+        implements Keeper.Duties {
+    @Override
+    public Known now() {
+        boolean joined = client.joined().isDone();
+        ClusterState state = client.state();
+        Map<UUID, Assignment> copies = new LinkedHashMap<>();
+        Optional<Roster> roster =
+                discovery.roster().filter(known -> known.version() > state.version() || state.version() == 0);
+        roster.map(Roster::group)
+                .or(() -> Optional.of(state.metadata()))
+                .filter(group -> group.hosts().contains(self))
+                .ifPresent(group -> copies.put(group.id(), new Assignment(group, metadata::open)));
+        if (joined) {
+            for (IndexInfo index : state.indices().values()) {
+                Assignment.Opener opener = (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
+                index.groups().stream()
+                        .filter(group -> group.hosts().contains(self))
+                        .forEach(group -> copies.put(group.id(), new Assignment(group, opener)));
+            }
+        }
+        return new Known(copies, joined);
+    }
+}

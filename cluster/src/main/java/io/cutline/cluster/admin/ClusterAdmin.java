@@ -1,0 +1,260 @@
+package io.cutline.cluster.admin;
+
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.meta.IndexRules;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.placement.Layout;
+import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs each operation from the node that was asked, step by step on a virtual thread. */
+public final class ClusterAdmin implements Admin, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterAdmin.class);
+    private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
+    private static final Duration LOOK_FOR_OPEN_EVERY = Duration.ofMillis(10);
+    private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
+
+    /** Puts the metadata's version past any that a node out of reach may have seen. */
+    private static final long SKIPPED_VERSIONS = 1_000_000;
+
+    private interface Task<T> {
+        T run() throws InterruptedException, ExecutionException;
+    }
+
+    private interface Action {
+        void run() throws InterruptedException, ExecutionException;
+    }
+
+    private final MetadataClient metadata;
+    private final Supplier<Optional<Roster>> roster;
+    private final CopyCalls copies;
+    private final Documents documents;
+    private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+    public ClusterAdmin(
+            MetadataClient metadata, Supplier<Optional<Roster>> roster, CopyCalls copies, Documents documents) {
+        this.metadata = metadata;
+        this.roster = roster;
+        this.copies = copies;
+        this.documents = documents;
+    }
+
+    @Override
+    public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
+        return run(() -> {
+            IndexRules.checkName(name);
+            List<GroupInfo> groups = Layout.groups(metadata.sync().get(), settings, new SecureRandom());
+            change(new Command.CreateIndex(
+                    new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
+            awaitOpen(name);
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteIndex(String name) {
+        return run(() -> change(new Command.DeleteIndex(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
+        return run(() -> {
+            change(new Command.PutMapping(index, fields));
+            documents.pushMapping(awaitOpen(index)).get();
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> drain(String node, boolean draining) {
+        return run(() -> change(new Command.Drain(node, draining)));
+    }
+
+    @Override
+    public CompletableFuture<Void> forgetNode(String node) {
+        return run(() -> change(new Command.ForgetNode(node)));
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptDataLoss(String name) {
+        return run(() -> {
+            ClusterState state = metadata.sync().get();
+            IndexInfo index = state.requireIndex(name);
+            Survey survey =
+                    new Survey(state, true, copies.ask(state.nodes().keySet()).get());
+            RandomGenerator random = new SecureRandom();
+            List<GroupChange> changes = index.groups().stream()
+                    .filter(group -> group.started() && survey.leader(group).isEmpty())
+                    .map(group -> new GroupChange(
+                            group,
+                            survey.survivors(group).isEmpty()
+                                    ? Layout.replacement(state, index.settings(), group, random)
+                                    : group.settledOn(survey.survivors(group))))
+                    .toList();
+            if (changes.isEmpty()) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "every group of index [", name, "] has a leader, so there is no loss to accept");
+            }
+            LOG.warn("An operator accepts a loss of writes to index [{}]: {}", name, changes);
+            long version = change(new Command.AcceptLoss(name, changes));
+            for (GroupChange change : changes) {
+                if (change.to().started()) {
+                    force(change.to(), version);
+                }
+            }
+            awaitOpen(name);
+        });
+    }
+
+    /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */
+    private void force(GroupInfo group, long version) throws InterruptedException, ExecutionException {
+        if (copies.ask(group.members()).get().values().stream()
+                        .filter(report -> report.stateVersion() >= version)
+                        .count()
+                < group.members().size()) {
+            throw ErrorCode.UNAVAILABLE.error("not all of ", group.members(), " have the new epoch yet: try again");
+        }
+        copies.force(group.id(), group.members()).get();
+    }
+
+    @Override
+    public CompletableFuture<Health> health() {
+        return supply(() -> Diagnosis.of(survey()));
+    }
+
+    @Override
+    public CompletableFuture<Health> awaitHealth(Health.Status wanted, Duration timeout) {
+        long start = System.nanoTime();
+        return supply(() -> {
+            Health health = Diagnosis.of(survey());
+            while (!health.status().isAtLeast(wanted)
+                    && Duration.ofNanos(System.nanoTime() - start).compareTo(timeout) < 0) {
+                Thread.sleep(SURVEY_EVERY);
+                health = Diagnosis.of(survey());
+            }
+            return health;
+        });
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptMetadataLoss() {
+        return run(() -> {
+            GroupInfo group = roster.get()
+                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("this node knows of no cluster"))
+                    .group();
+            Set<String> nodes = new TreeSet<>(metadata.state().nodes().keySet());
+            nodes.addAll(group.hosts());
+            Survey survey =
+                    new Survey(metadata.state(), false, copies.ask(nodes).get());
+            List<String> survivors = survey.survivors(group);
+            if (survey.leader(group).isPresent()) {
+                throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
+            }
+            if (survivors.isEmpty()) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "none of ", group.hosts(), " answers with an intact copy of the metadata");
+            }
+            LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
+            copies.force(group.id(), survivors).get();
+            long lastVersion = survey.reports().values().stream()
+                    .mapToLong(CopyCalls.NodeReport::stateVersion)
+                    .max()
+                    .orElse(0);
+            change(new Command.SetVoters(group.settledOn(survivors), lastVersion + SKIPPED_VERSIONS));
+        });
+    }
+
+    private Survey survey() throws InterruptedException, ExecutionException {
+        boolean current =
+                metadata.sync().handle((_, failure) -> failure == null).get();
+        ClusterState state = metadata.state();
+        List<String> nodes = state.nodes().keySet().stream()
+                .filter(node -> !current || state.isUp(node))
+                .toList();
+        return new Survey(state, current, copies.ask(nodes).get());
+    }
+
+    /** Gives the version of a state that shows the change. */
+    private long change(Command command) throws InterruptedException, ExecutionException {
+        long version = metadata.submit(command).get();
+        metadata.spread(version).get();
+        return version;
+    }
+
+    private IndexInfo awaitOpen(String name) throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        while (!metadata.state().requireIndex(name).open()) {
+            if (System.nanoTime() - start > OPEN_LIMIT.toNanos()) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "index [", name, "] exists, but some of its shards have no leader yet");
+            }
+            Thread.sleep(LOOK_FOR_OPEN_EVERY);
+        }
+        return metadata.spread(metadata.state().version()).get().requireIndex(name);
+    }
+
+    private CompletableFuture<Void> run(Action action) {
+        return supply(() -> {
+            action.run();
+            return null;
+        });
+    }
+
+    private <T> CompletableFuture<T> supply(Task<T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        try {
+            Future<?> running = threads.submit(() -> {
+                try {
+                    result.complete(task.run());
+                } catch (InterruptedException e) {
+                    result.completeExceptionally(stopping());
+                } catch (ExecutionException | RuntimeException e) {
+                    result.completeExceptionally(CutlineException.of(e));
+                }
+            });
+            result.whenComplete((_, _) -> {
+                if (result.isCancelled()) {
+                    running.cancel(true);
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            result.completeExceptionally(stopping());
+        }
+        return result;
+    }
+
+    private static CutlineException stopping() {
+        return ErrorCode.UNAVAILABLE.error("this node is stopping");
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

@@ -1,0 +1,127 @@
+package io.cutline.cluster.admin;
+
+import io.cutline.cluster.placement.Layout;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.recovery.CopyReport;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Turns a survey into the cluster's health. */
+final class Diagnosis {
+    private final Survey survey;
+    private final ClusterState state;
+    private final List<String> fatal = new ArrayList<>();
+    private final List<String> lesser = new ArrayList<>();
+    private final List<Health.Copy> copies = new ArrayList<>();
+
+    private Diagnosis(Survey survey) {
+        this.survey = survey;
+        this.state = survey.state();
+    }
+
+    static Health of(Survey survey) {
+        return new Diagnosis(survey).health();
+    }
+
+    private Health health() {
+        if (survey.current()) {
+            int nodes = (int) state.nodes().values().stream()
+                    .filter(node -> node.up() && !node.draining())
+                    .count();
+            examine("the metadata", state.metadata(), Layout.votersAmong(nodes));
+        } else {
+            fatal.add("the metadata has no leader that this node can reach");
+        }
+        state.indices().values().forEach(this::examine);
+        Health.Status status =
+                !fatal.isEmpty() ? Health.Status.RED : !lesser.isEmpty() ? Health.Status.YELLOW : Health.Status.GREEN;
+        return new Health(
+                status,
+                state,
+                survey.reports().keySet(),
+                survey.leader(state.metadata()),
+                List.copyOf(copies),
+                Stream.concat(fatal.stream(), lesser.stream()).toList());
+    }
+
+    private void examine(IndexInfo index) {
+        int wanted = index.settings().replicas() + 1;
+        for (GroupInfo group : index.groups()) {
+            examine(
+                    "[%s] shards %d to %d"
+                            .formatted(index.name(), group.firstShard(), group.firstShard() + group.shardCount() - 1),
+                    group,
+                    wanted);
+            for (int shard = group.firstShard(); group.holds(shard); shard++) {
+                for (String node : group.hosts()) {
+                    copies.add(copy(index, group, shard, node));
+                }
+                for (int missing = group.hosts().size(); missing < wanted; missing++) {
+                    copies.add(unassigned(index, shard));
+                }
+            }
+        }
+    }
+
+    private void examine(String what, GroupInfo group, int wanted) {
+        if (!group.started() || survey.leader(group).isEmpty()) {
+            fatal.add(what + ": no leader");
+        }
+        if (group.members().size() < wanted) {
+            lesser.add("%s: %d of %d copies".formatted(what, group.members().size(), wanted));
+        }
+        // While a copy moves, either set of nodes will do.
+        if (group.target().size() < group.members().size()
+                || !group.target().stream().allMatch(node -> survey.isStarted(group, node))) {
+            group.members().stream()
+                    .filter(node -> !survey.isStarted(group, node))
+                    .forEach(node -> lesser.add("%s: the copy on %s %s".formatted(what, node, ailment(group, node))));
+        }
+    }
+
+    private String ailment(GroupInfo group, String node) {
+        if (!survey.reports().containsKey(node)) {
+            return "does not answer";
+        }
+        return survey.report(group, node)
+                .map(CopyReport::trouble)
+                .filter(trouble -> !trouble.isEmpty())
+                .map(trouble -> "is in trouble: " + trouble)
+                .or(() -> survey.running(group, node)
+                        .map(running -> running.status().role() == RaftCopy.Role.DOUBTFUL
+                                ? "has restarted, and waits for its peers to vouch for it"
+                                : "has not caught up"))
+                .orElse("is not open yet");
+    }
+
+    private Health.Copy copy(IndexInfo index, GroupInfo group, int shard, String node) {
+        if (!survey.reports().containsKey(node)) {
+            return unassigned(index, shard);
+        }
+        Health.CopyState copyState = !survey.isStarted(group, node)
+                ? Health.CopyState.INITIALIZING
+                : group.target().contains(node) ? Health.CopyState.STARTED : Health.CopyState.RELOCATING;
+        OptionalLong docs = survey.running(group, node).stream()
+                .mapToLong(running -> running.documentCounts()[shard - group.firstShard()])
+                .findFirst();
+        return new Health.Copy(
+                index.name(),
+                shard,
+                Optional.of(node),
+                survey.leader(group).equals(Optional.of(node)),
+                copyState,
+                docs);
+    }
+
+    private static Health.Copy unassigned(IndexInfo index, int shard) {
+        return new Health.Copy(
+                index.name(), shard, Optional.empty(), false, Health.CopyState.UNASSIGNED, OptionalLong.empty());
+    }
+}

@@ -1,0 +1,213 @@
+package io.cutline.cluster.discovery;
+
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's roster and the transport's addresses up to date. It greets the seeds and the voters until the node has joined, and
+ * again whenever the metadata has no leader. The leader greets the seeds all the time, so that a wiped seed hears of the cluster.
+ */
+public final class Discovery implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Discovery.class);
+    private static final Rpc<Hello, Hello> GREET =
+            Rpc.of("discovery.greet", Rpc.Lane.CONTROL, Hello.class, Hello.class);
+    private static final Duration GREET_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    /** A sole voter can check its disk against nobody, so it first listens this long for members that know better. */
+    private static final Duration ALONE_AFTER = Duration.ofMillis(1500);
+
+    private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
+    /** After joining, a long list of seeds is not greeted in full at each election. */
+    private static final int SEEDS_ONCE_JOINED = 3;
+
+    private final NodeInfo self;
+    private final List<String> seeds;
+    private final NettyTransport transport;
+    private final DataFolder folder;
+    private final UUID process = UUID.randomUUID();
+    private final ThreadScheduler thread = new ThreadScheduler("discovery");
+    private final long startNanos = thread.nanoTime();
+    private final Map<String, Hello> callers = new ConcurrentHashMap<>();
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private volatile Optional<Roster> roster;
+    private volatile boolean checked;
+    private volatile ClusterState lastState = ClusterState.EMPTY;
+    private long complainedNanos = startNanos;
+    private boolean closed;
+
+    public Discovery(NodeInfo self, List<String> seeds, NettyTransport transport, DataFolder folder)
+            throws IOException {
+        this.self = self;
+        this.seeds = seeds;
+        this.transport = transport;
+        this.folder = folder;
+        roster = folder.readRoster();
+        roster.ifPresent(known -> transport.joinCluster(known.cluster()));
+        transport.serve(GREET, (_, caller) -> {
+            callers.put(caller.address(), caller);
+            return CompletableFuture.completedFuture(hello());
+        });
+    }
+
+    /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
+    public void start(Supplier<Optional<String>> leader) {
+        thread.repeat(PAUSE, () -> {
+            if (!refused.isDone()) {
+                greetRound(
+                        leader.get().filter(node -> !node.equals(self.name())).isPresent());
+            }
+        });
+    }
+
+    /** The newest roster known. Empty until the one on disk has been checked against the seeds. */
+    public Optional<Roster> roster() {
+        return checked ? roster : Optional.empty();
+    }
+
+    /** Completes, with the reason, if this node must not take part. */
+    public CompletableFuture<String> refused() {
+        return refused;
+    }
+
+    /** Takes in a new state. Only an address that changed is learned, since a greeting may have told of a newer one. */
+    public void update(ClusterState state) {
+        for (NodeInfo node : state.nodes().values()) {
+            NodeInfo before = lastState.nodes().get(node.name());
+            if (before == null) {
+                transport.learnIfUnknown(node.name(), node.transport());
+            } else if (!before.transport().equals(node.transport()) || (node.up() && !before.up())) {
+                transport.learn(node.name(), node.transport());
+            }
+        }
+        lastState = state;
+        thread.execute(() -> adopt(Roster.of(state)));
+    }
+
+    private void greetRound(boolean following) {
+        boolean joined = lastState.version() > 0;
+        List<String> asked = following
+                ? List.of()
+                : seeds.stream()
+                        .limit(joined ? SEEDS_ONCE_JOINED : seeds.size())
+                        .toList();
+        List<Optional<Hello>> answers = greet(asked);
+        List<Hello> others = new ArrayList<>();
+        callers.keySet().forEach(address -> others.add(callers.remove(address)));
+        if (!following) {
+            Stream<Roster> rosters = Stream.concat(
+                            Stream.of(hello()),
+                            Stream.concat(others.stream(), answers.stream().flatMap(Optional::stream)))
+                    .flatMap(hello -> hello.roster().stream());
+            List<String> voters = rosters.flatMap(known -> known.addresses().values().stream())
+                    .distinct()
+                    .filter(address -> !asked.contains(address))
+                    .toList();
+            greet(voters).forEach(answer -> answer.ifPresent(others::add));
+        }
+        Round round = new Round(hello(), answers, others);
+        if (!joined) {
+            round.refusal().ifPresent(refused::complete);
+            complainOfSilence(asked, answers);
+        }
+        if (!refused.isDone()) {
+            actOn(round);
+        }
+    }
+
+    private void actOn(Round round) {
+        round.cluster().stream()
+                .flatMap(cluster -> round.peersIn(cluster).stream())
+                .forEach(peer -> {
+                    transport.learn(peer.name(), peer.address());
+                    peer.roster().ifPresent(this::adopt);
+                });
+        round.founding().filter(this::hasListenedEnough).ifPresent(founded -> {
+            LOG.info(
+                    "Founding cluster {} with voters {}",
+                    founded.cluster(),
+                    founded.group().members());
+            adopt(founded);
+        });
+        checked = checked || roster.filter(this::hasListenedEnough).isPresent();
+    }
+
+    private boolean hasListenedEnough(Roster known) {
+        return !known.group().members().equals(List.of(self.name()))
+                || thread.nanoTime() - startNanos > ALONE_AFTER.toNanos();
+    }
+
+    private synchronized void adopt(Roster heard) {
+        if (closed || roster.filter(known -> known.version() >= heard.version()).isPresent()) {
+            return;
+        }
+        try {
+            if (roster.filter(known -> known.group().equals(heard.group())
+                            && known.addresses().equals(heard.addresses()))
+                    .isEmpty()) {
+                folder.writeRoster(heard);
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not record the metadata's voters: {}", e.toString());
+            if (roster.isEmpty()) {
+                // An old roster is only a poor hint, but a node must never forget that it joined.
+                return;
+            }
+        }
+        transport.joinCluster(heard.cluster());
+        heard.addresses().forEach(transport::learnIfUnknown);
+        roster = Optional.of(heard);
+    }
+
+    private List<Optional<Hello>> greet(List<String> addresses) {
+        List<CompletableFuture<Optional<Hello>>> answers = addresses.stream()
+                .map(address -> transport
+                        .callAddress(address, GREET, hello(), GREET_TIMEOUT)
+                        .thenApply(Optional::of)
+                        .exceptionally(_ -> Optional.empty()))
+                .toList();
+        return answers.stream().map(CompletableFuture::join).toList();
+    }
+
+    private void complainOfSilence(List<String> asked, List<Optional<Hello>> answers) {
+        if (thread.nanoTime() - complainedNanos > COMPLAIN_EVERY.toNanos()) {
+            complainedNanos = thread.nanoTime();
+            LOG.warn(
+                    "Still waiting for {}. Seeds that do not answer: {}",
+                    roster.map(known -> "a leader among " + known.group().members())
+                            .orElse("a cluster, which is founded only when every seed answers"),
+                    IntStream.range(0, asked.size())
+                            .filter(i -> answers.get(i).isEmpty())
+                            .mapToObj(asked::get)
+                            .toList());
+        }
+    }
+
+    private Hello hello() {
+        return new Hello(self.name(), process, self.transport(), roster);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        thread.close();
+    }
+}

@@ -1,0 +1,16 @@
+package io.cutline.cluster.discovery;
+
+import io.cutline.cluster.disk.Roster;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * What a node says of itself, both when it greets and when it answers.
+ *
+ * @param process drawn at each start. By it a node knows its own address, however that is spelled
+ */
+record Hello(String name, UUID process, String address, Optional<Roster> roster) {
+    Optional<UUID> cluster() {
+        return roster.map(Roster::cluster);
+    }
+}

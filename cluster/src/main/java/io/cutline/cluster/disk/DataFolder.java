@@ -1,0 +1,154 @@
+package io.cutline.cluster.disk;
+
+import io.cutline.cluster.raft.CheckedFile;
+import io.cutline.cluster.raft.CorruptCopyException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.Lock;
+import org.apache.lucene.store.LockObtainFailedException;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * A node's data folder, locked while this is open.
+ *
+ * <pre>
+ * node, node.spare   the format, the node's name and its roster, twice
+ * groups/UUID/       a copy of a group
+ * damaged/UUID/      a copy that was set aside, until its successor has caught up
+ * trash/             what is being deleted
+ * </pre>
+ */
+public final class DataFolder implements AutoCloseable {
+    record Identity(String node, Optional<Roster> roster) {}
+
+    private final Path root;
+    private final String node;
+    private final Lock lock;
+    private final List<Path> identityFiles;
+
+    private DataFolder(Path root, String node, Lock lock) {
+        this.root = root;
+        this.node = node;
+        this.lock = lock;
+        this.identityFiles = List.of(root.resolve("node"), root.resolve("node.spare"));
+    }
+
+    /** Creates the folder if need be. The message of what it throws is for the operator. */
+    public static DataFolder open(Path root, String node) throws IOException {
+        DataFolder folder = new DataFolder(root, node, lock(root));
+        try {
+            folder.claim();
+            return folder;
+        } catch (IOException e) {
+            folder.close();
+            throw e;
+        }
+    }
+
+    private static Lock lock(Path root) throws IOException {
+        try (FSDirectory directory = FSDirectory.open(root)) {
+            return directory.obtainLock("node.lock");
+        } catch (LockObtainFailedException e) {
+            throw new IOException("the data folder " + root + " is in use by another node", e);
+        } catch (IOException e) {
+            throw new IOException("cannot use " + root + " as a data folder: " + e, e);
+        }
+    }
+
+    private void claim() throws IOException {
+        for (String name : List.of("groups", "damaged", "trash")) {
+            Files.createDirectories(root.resolve(name));
+        }
+        Optional<Identity> identity = identity();
+        if (identity.isEmpty()) {
+            if (!groups().isEmpty()) {
+                throw refusal("holds copies, but not the file that says whose they are");
+            }
+            write(new Identity(node, Optional.empty()));
+        } else if (!identity.get().node().equals(node)) {
+            throw refusal("belongs to node " + identity.get().node() + ", not to " + node);
+        }
+        for (Path left : children(root.resolve("trash"))) {
+            IOUtils.rm(left);
+        }
+    }
+
+    private Optional<Identity> identity() throws IOException {
+        boolean damaged = false;
+        for (Path file : identityFiles) {
+            try {
+                Optional<Identity> identity = CheckedFile.read(file, Identity.class);
+                if (identity.isPresent()) {
+                    return identity;
+                }
+            } catch (CorruptCopyException e) {
+                damaged = true;
+            }
+        }
+        if (damaged) {
+            throw refusal("has damaged identity files. Empty it, and the node will be rebuilt from its peers");
+        }
+        return Optional.empty();
+    }
+
+    private void write(Identity identity) throws IOException {
+        for (Path file : identityFiles) {
+            CheckedFile.write(file, Identity.class, identity);
+        }
+    }
+
+    private IOException refusal(String why) {
+        return new IOException("the data folder " + root + " " + why);
+    }
+
+    /** Empty until the node has heard of a cluster. */
+    public Optional<Roster> readRoster() throws IOException {
+        return identity().flatMap(Identity::roster);
+    }
+
+    public void writeRoster(Roster roster) throws IOException {
+        write(new Identity(node, Optional.of(roster)));
+    }
+
+    /** The groups that have files here, in use or set aside. */
+    public Set<UUID> groups() throws IOException {
+        Set<UUID> groups = new TreeSet<>();
+        for (String parent : List.of("groups", "damaged")) {
+            children(root.resolve(parent)).stream()
+                    .map(child -> child.getFileName().toString())
+                    .filter(name -> name.matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}"))
+                    .forEach(name -> groups.add(UUID.fromString(name)));
+        }
+        return groups;
+    }
+
+    public CopyFolder copy(UUID group) {
+        String name = group.toString();
+        return new CopyFolder(
+                root.resolve("groups").resolve(name), root.resolve("damaged").resolve(name), root.resolve("trash"));
+    }
+
+    private static List<Path> children(Path folder) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.toList();
+        }
+    }
+
+    @Override
+    public String toString() {
+        return root.toString();
+    }
+
+    @Override
+    public void close() {
+        IOUtils.closeWhileHandlingException(lock);
+    }
+}

@@ -1,0 +1,118 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A change to the metadata. Every voter applies it alike, so choices such as placement are made before it is logged. */
+public sealed interface Command {
+    /** The state afterwards. A refusal is thrown, and changes nothing. */
+    ClusterState applyTo(ClusterState state);
+
+    /** Records the voters of a new cluster, or those that an operator forced. Versions go on from above {@code lastVersion}. */
+    record SetVoters(GroupInfo group, long lastVersion) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return new ClusterState(Math.max(state.version(), lastVersion), state.nodes(), state.indices(), group);
+        }
+    }
+
+    /** Adds nodes, or updates their addresses and whether they are up. */
+    record SeeNodes(List<NodeInfo> seen) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+            seen.forEach(node -> nodes.merge(node.name(), node, (old, _) -> node.withDraining(old.draining())));
+            return state.withNodes(nodes);
+        }
+    }
+
+    record Drain(String node, boolean draining) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+            nodes.put(node, requireNode(state, node).withDraining(draining));
+            return state.withNodes(nodes);
+        }
+    }
+
+    record ForgetNode(String node) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            if (requireNode(state, node).up()) {
+                throw ErrorCode.BAD_REQUEST.error("node [", node, "] is up: stop it first");
+            }
+            if (state.groups().anyMatch(group -> group.hosts().contains(node))) {
+                throw ErrorCode.BAD_REQUEST.error("node [", node, "] still holds copies: drain it first");
+            }
+            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+            nodes.remove(node);
+            return state.withNodes(nodes);
+        }
+    }
+
+    record CreateIndex(IndexInfo index) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            if (state.index(index.name()).isPresent()) {
+                throw ErrorCode.INDEX_EXISTS.error("index [", index.name(), "] already exists");
+            }
+            ClusterState next = state.withIndex(index);
+            IndexRules.checkName(index.name());
+            IndexRules.checkFields(index.mapping());
+            IndexRules.checkRoom(next, index);
+            return next;
+        }
+    }
+
+    record DeleteIndex(String index) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withoutIndex(state.requireIndex(index).name());
+        }
+    }
+
+    record PutMapping(String index, List<Mapping.Field> fields) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            IndexRules.checkFields(new Mapping(fields));
+            Mapping mapping = old.mapping().with(fields);
+            IndexRules.checkFields(mapping);
+            return state.withIndex(old.withMapping(mapping));
+        }
+    }
+
+    record ChangeGroups(List<GroupChange> changes) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return state.withChanges(changes);
+        }
+    }
+
+    /** Changes groups in a way that may lose writes, all or none, and starts the index's next epoch. */
+    record AcceptLoss(String index, List<GroupChange> changes) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            if (!changes.stream().map(GroupChange::from).allMatch(old.groups()::contains)) {
+                throw ErrorCode.VERSION_CONFLICT.error(
+                        "the groups of index [", index, "] changed meanwhile: look again");
+            }
+            return state.withIndex(old.inNextEpoch()).withChanges(changes);
+        }
+    }
+
+    private static NodeInfo requireNode(ClusterState state, String node) {
+        return Optional.ofNullable(state.nodes().get(node))
+                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error("no such node [", node, "]"));
+    }
+}

@@ -1,0 +1,78 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.NodeInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
+final class Heartbeats {
+    private static final long SILENT_NANOS = Duration.ofMillis(1500).toNanos();
+    private static final long DOWN_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private record Beat(NodeInfo node, long version, long atNanos) {}
+
+    private final Map<String, Beat> beats = new TreeMap<>();
+    /** Silence before this proves nothing, since nobody was listening. */
+    private long listeningSinceNanos;
+
+    Heartbeats(long nowNanos) {
+        listeningSinceNanos = nowNanos;
+    }
+
+    /** For a leader that wakes from a pause. */
+    void listenAfresh(long nowNanos) {
+        listeningSinceNanos = nowNanos;
+    }
+
+    /** The address of another live node that has this one's name. */
+    Optional<String> rival(NodeInfo node, long nowNanos) {
+        return Optional.ofNullable(beats.get(node.name()))
+                .filter(beat -> nowNanos - beat.atNanos() < DOWN_NANOS)
+                .map(beat -> beat.node().transport())
+                .filter(address -> !address.equals(node.transport()));
+    }
+
+    void heard(NodeInfo node, long version, long nowNanos) {
+        beats.put(node.name(), new Beat(node, version, nowNanos));
+    }
+
+    /** The nodes that the state lacks, or is wrong about, as they should be. */
+    List<NodeInfo> corrections(ClusterState state, long nowNanos) {
+        Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
+        truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < DOWN_NANOS ? node : node.asDown());
+        beats.forEach((name, beat) -> {
+            if (nowNanos - beat.atNanos() < SILENT_NANOS) {
+                truth.merge(name, beat.node(), (known, heard) -> heard.withDraining(known.draining()));
+            }
+        });
+        return truth.values().stream()
+                .filter(node -> !node.equals(state.nodes().get(node.name())))
+                .toList();
+    }
+
+    Set<String> downFor(Duration time, ClusterState state, long nowNanos) {
+        return state.nodes().keySet().stream()
+                .filter(node -> !state.isUp(node) && silenceNanos(node, nowNanos) >= time.toNanos())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    boolean allResponsiveHave(long version, ClusterState state, long nowNanos) {
+        return state.nodes().keySet().stream()
+                .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < SILENT_NANOS)
+                .allMatch(node -> beats.containsKey(node) && beats.get(node).version() >= version);
+    }
+
+    private long silenceNanos(String node, long nowNanos) {
+        long listening = nowNanos - listeningSinceNanos;
+        return beats.containsKey(node)
+                ? Math.min(listening, nowNanos - beats.get(node).atNanos())
+                : listening;
+    }
+}

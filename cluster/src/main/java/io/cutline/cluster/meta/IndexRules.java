@@ -1,0 +1,72 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** What an index may be called, and how large it may be. */
+public final class IndexRules {
+    private static final int MAX_NAME_BYTES = 255;
+    private static final int MAX_FIELDS = 1000;
+    /** Each shard costs heap, file handles and memory maps, even when empty. */
+    private static final int MAX_SHARDS_PER_NODE = 3000;
+
+    private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
+
+    private IndexRules() {}
+
+    /** Elasticsearch's rules, and no control characters. */
+    public static void checkName(String name) {
+        require(name, !name.isEmpty(), "must not be empty");
+        require(
+                name,
+                name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES,
+                "must not be longer than " + MAX_NAME_BYTES + " bytes");
+        require(name, name.equals(name.toLowerCase(Locale.ROOT)), "must be lowercase");
+        require(name, "_-+".indexOf(name.charAt(0)) < 0, "must not start with '_', '-' or '+'");
+        require(name, !name.equals(".") && !name.equals(".."), "must not be '.' or '..'");
+        require(
+                name,
+                name.chars().noneMatch(c -> FORBIDDEN.indexOf(c) >= 0 || Character.isISOControl(c)),
+                "must not contain a control character or any of [" + FORBIDDEN + "]");
+    }
+
+    private static void require(String name, boolean holds, String rule) {
+        if (!holds) {
+            throw ErrorCode.BAD_INDEX_NAME.error("Invalid index name [", name, "], ", rule);
+        }
+    }
+
+    static void checkFields(Mapping mapping) {
+        if (mapping.fields().size() > MAX_FIELDS) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "an index may have ",
+                    MAX_FIELDS,
+                    " fields, not ",
+                    mapping.fields().size());
+        }
+    }
+
+    /** {@code state} already holds {@code index}. */
+    static void checkRoom(ClusterState state, IndexInfo index) {
+        Map<String, Integer> shards = new HashMap<>();
+        state.dataGroups()
+                .forEach(group -> group.target().forEach(node -> shards.merge(node, group.shardCount(), Integer::sum)));
+        index.groups().stream().flatMap(group -> group.target().stream()).forEach(node -> {
+            if (shards.get(node) > MAX_SHARDS_PER_NODE) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "node [",
+                        node,
+                        "] would hold ",
+                        shards.get(node),
+                        " shards, and the most is ",
+                        MAX_SHARDS_PER_NODE);
+            }
+        });
+    }
+}

@@ -1,0 +1,184 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * This node's view of the metadata, and its way to change it. The first state that it shows was confirmed by a quorum after this
+ * process began, and later ones are newer, so nothing is ever done on the word of an old disk or a deposed leader.
+ */
+public final class MetadataClient implements Catalog {
+    private static final Duration POLL_TIMEOUT = MetadataCalls.POLL_HOLD.plusSeconds(1);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final Duration SYNC_PATIENCE = Duration.ofSeconds(4);
+    private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(20);
+    /** Long enough for the leader to miss this node's own last run, if that had another address. */
+    private static final int MAX_NAME_REFUSALS = 200;
+
+    private final NodeInfo self;
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Supplier<List<String>> voters;
+    private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
+    private final CompletableFuture<Void> joined = new CompletableFuture<>();
+    private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private volatile ClusterState state = ClusterState.EMPTY;
+    private volatile Optional<String> leader = Optional.empty();
+    private int nextCandidate;
+    private int nameRefusals;
+
+    /** {@code voters} gives the nodes that may lead the metadata, as far as is known. */
+    public MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<List<String>> voters) {
+        this.self = self;
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.voters = voters;
+    }
+
+    public void start() {
+        scheduler.execute(this::poll);
+    }
+
+    /** Listeners are told of each new state on the scheduler's thread, and must not block. */
+    public void listen(Consumer<ClusterState> listener) {
+        listeners.add(listener);
+    }
+
+    /** Completes when the state lists this node at its present addresses. */
+    public CompletableFuture<Void> joined() {
+        return joined;
+    }
+
+    /** Completes, with the reason, if the leader will not have this node. */
+    public CompletableFuture<String> refused() {
+        return refused;
+    }
+
+    /** The node that answered the last poll. */
+    public Optional<String> leader() {
+        return leader;
+    }
+
+    @Override
+    public ClusterState state() {
+        return state;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return callLeader(MetadataCalls.SYNC, state.version(), POLL_TIMEOUT, SYNC_PATIENCE)
+                .thenApplyAsync(
+                        news -> {
+                            hear(news);
+                            return state;
+                        },
+                        scheduler);
+    }
+
+    /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
+    public CompletableFuture<Long> submit(Command command) {
+        MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
+        return callLeader(MetadataCalls.SUBMIT, request, Duration.ofSeconds(3), CHANGE_PATIENCE)
+                .thenApply(outcome -> switch (outcome) {
+                    case MetadataMachine.Done(long version) -> version;
+                    case MetadataMachine.Refused(String code, String message) ->
+                        throw ErrorCode.valueOf(code).error(message);
+                });
+    }
+
+    /** Completes when this node, and every other that is responsive, has that version. */
+    public CompletableFuture<ClusterState> spread(long version) {
+        return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
+                .thenCompose(_ -> state.version() >= version ? CompletableFuture.completedFuture(state) : sync());
+    }
+
+    private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
+        CompletableFuture<R> reply = new CompletableFuture<>();
+        Scheduler.Timer timer = scheduler.schedule(
+                patience,
+                () -> reply.completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                        "no leader of the metadata answered within ", patience.toSeconds(), " s")));
+        reply.whenComplete((_, _) -> timer.cancel());
+        attempt(node -> transport.call(node, rpc, request, timeout), reply);
+        return reply;
+    }
+
+    private <R> void attempt(Function<String, CompletableFuture<R>> call, CompletableFuture<R> reply) {
+        if (reply.isDone()) {
+            return;
+        }
+        Runnable again = () -> scheduler.schedule(RETRY_PAUSE, () -> attempt(call, reply));
+        leader.ifPresentOrElse(
+                node -> call.apply(node).whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        reply.complete(value);
+                    } else {
+                        again.run();
+                    }
+                }),
+                again);
+    }
+
+    private void poll() {
+        List<String> candidates = voters.get();
+        if (candidates.isEmpty()) {
+            scheduler.schedule(RETRY_PAUSE, this::poll);
+            return;
+        }
+        String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
+        CompletableFuture<MetadataCalls.News> reply = state.version() == 0
+                ? transport.call(node, MetadataCalls.SYNC, 0L, POLL_TIMEOUT)
+                : transport.call(node, MetadataCalls.POLL, new MetadataCalls.Poll(self, state.version()), POLL_TIMEOUT);
+        reply.thenAcceptAsync(this::hear, scheduler)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            leader = failure == null ? Optional.of(node) : Optional.empty();
+                            // After a miss, go on from the node that missed: coming straight back to it may cost
+                            // another timeout.
+                            nextCandidate = candidates.indexOf(node) + 1;
+                            scheduler.schedule(
+                                    failure == null && nameRefusals == 0 ? Duration.ZERO : RETRY_PAUSE, this::poll);
+                        },
+                        scheduler);
+    }
+
+    private void hear(MetadataCalls.News news) {
+        nameRefusals = news instanceof MetadataCalls.NameTaken ? nameRefusals + 1 : 0;
+        switch (news) {
+            case MetadataCalls.Unchanged _ -> {}
+            case MetadataCalls.Changed(byte[] bytes) ->
+                adopt(Codec.of(ClusterState.class).decode(bytes));
+            case MetadataCalls.NameTaken(String address) -> {
+                if (nameRefusals > MAX_NAME_REFUSALS) {
+                    refused.complete("another node named " + self.name() + " is running at " + address);
+                }
+            }
+        }
+    }
+
+    private void adopt(ClusterState next) {
+        if (next.version() > state.version()) {
+            state = next;
+            listeners.forEach(listener -> listener.accept(next));
+            NodeInfo listed = next.nodes().get(self.name());
+            if (listed != null && listed.withDraining(false).equals(self)) {
+                joined.complete(null);
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's open copy of the metadata group. */
+public final class MetadataCopy implements Replica {
+    private final GroupInfo group;
+    private final MetadataMachine machine;
+    private final RaftCopy raft;
+    private volatile boolean closed;
+
+    MetadataCopy(GroupInfo group, MetadataMachine machine, RaftCopy raft) {
+        this.group = group;
+        this.machine = machine;
+        this.raft = raft;
+    }
+
+    ClusterState state() {
+        return machine.state();
+    }
+
+    byte[] bulletin() {
+        return machine.bulletin();
+    }
+
+    OptionalLong leadingTerm() {
+        RaftCopy.Status status = raft.status();
+        return !closed && status.role() == RaftCopy.Role.LEADER ? OptionalLong.of(status.term()) : OptionalLong.empty();
+    }
+
+    GroupInfo asFounded() {
+        return group.settledOn(group.members());
+    }
+
+    /** Fails only with UNAVAILABLE. */
+    CompletableFuture<MetadataMachine.Outcome> submit(long term, MetadataMachine.Entry entry) {
+        return raft.submit(term, MetadataMachine.Entry.ENCODING.encode(entry)).handle((result, failure) -> {
+            if (result instanceof MetadataMachine.Outcome outcome) {
+                return outcome;
+            }
+            throw new CutlineException(
+                    ErrorCode.UNAVAILABLE, "the metadata's leader could not commit a change", failure);
+        });
+    }
+
+    @Override
+    public RaftCopy raft() {
+        return raft;
+    }
+
+    @Override
+    public long[] documentCounts() {
+        return new long[0];
+    }
+
+    @Override
+    public void verify() throws IOException {
+        machine.verify();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        raft.close();
+    }
+}

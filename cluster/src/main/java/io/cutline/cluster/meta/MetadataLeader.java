@@ -1,0 +1,184 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.placement.Planner;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.Codec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work of the metadata's leader in one term: spreading the state, watching the nodes, and planning. It runs on the scheduler's thread. */
+final class MetadataLeader {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
+    private static final long PAUSED_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A call that is answered once {@code ready} holds, or at its deadline. */
+    private record Held(BooleanSupplier ready, long deadlineNanos, CompletableFuture<Rpc.Empty> released) {}
+
+    private record PlanInput(long version, Set<String> gone) {}
+
+    private final MetadataCopy copy;
+    private final long term;
+    private final Scheduler scheduler;
+    private final Duration rebuildAfter;
+    private final RandomGenerator random;
+    private final Heartbeats heartbeats;
+    private final List<Held> polls = new ArrayList<>();
+    private final List<Held> spreads = new ArrayList<>();
+    private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+    private PlanInput needsNoPlan = new PlanInput(0, Set.of());
+    private long lastTickNanos;
+    private long encodedVersion;
+    private byte[] encoded;
+
+    MetadataLeader(MetadataCopy copy, long term, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+        this.copy = copy;
+        this.term = term;
+        this.scheduler = scheduler;
+        this.rebuildAfter = rebuildAfter;
+        this.random = random;
+        lastTickNanos = scheduler.nanoTime();
+        heartbeats = new Heartbeats(lastTickNanos);
+    }
+
+    boolean stillLeads() {
+        return copy.leadingTerm().equals(OptionalLong.of(term));
+    }
+
+    /** Until the first voters are recorded, the state would tell every node that there are none. */
+    boolean isReady() {
+        return copy.state().version() > 0;
+    }
+
+    CompletableFuture<MetadataCalls.News> poll(MetadataCalls.Poll poll) {
+        long now = scheduler.nanoTime();
+        Optional<String> rival = heartbeats.rival(poll.node(), now);
+        if (rival.isPresent()) {
+            return CompletableFuture.completedFuture(new MetadataCalls.NameTaken(rival.get()));
+        }
+        heartbeats.heard(poll.node(), poll.version(), now);
+        release(spreads);
+        return hold(polls, () -> copy.state().version() > poll.version(), MetadataCalls.POLL_HOLD)
+                .thenApply(_ -> newsSince(poll.version()));
+    }
+
+    CompletableFuture<MetadataCalls.News> sync(long version) {
+        return copy.raft()
+                .confirmLeadership(term)
+                .thenApplyAsync(
+                        confirmed -> {
+                            if (!confirmed) {
+                                throw deposed();
+                            }
+                            return newsSince(version);
+                        },
+                        scheduler);
+    }
+
+    CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
+        return copy.submit(term, request);
+    }
+
+    CompletableFuture<Rpc.Empty> spread(long version) {
+        return hold(
+                spreads,
+                () -> heartbeats.allResponsiveHave(version, copy.state(), scheduler.nanoTime()),
+                MetadataCalls.SPREAD_LIMIT);
+    }
+
+    private MetadataCalls.News newsSince(long version) {
+        ClusterState state = copy.state();
+        if (state.version() <= version) {
+            return new MetadataCalls.Unchanged();
+        }
+        if (encodedVersion != state.version()) {
+            encoded = Codec.of(ClusterState.class).encode(state);
+            encodedVersion = state.version();
+        }
+        return new MetadataCalls.Changed(encoded);
+    }
+
+    private CompletableFuture<Rpc.Empty> hold(List<Held> queue, BooleanSupplier ready, Duration limit) {
+        if (ready.getAsBoolean()) {
+            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+        }
+        Held held = new Held(ready, scheduler.nanoTime() + limit.toNanos(), new CompletableFuture<>());
+        queue.add(held);
+        return held.released();
+    }
+
+    private void release(List<Held> queue) {
+        long now = scheduler.nanoTime();
+        for (Held held : queue) {
+            if (now - held.deadlineNanos() >= 0 || held.ready().getAsBoolean()) {
+                held.released().complete(Rpc.Empty.INSTANCE);
+            }
+        }
+        queue.removeIf(held -> held.released().isDone());
+    }
+
+    /** Called often, and whenever the state has changed. */
+    void tick() {
+        long now = scheduler.nanoTime();
+        if (now - lastTickNanos > PAUSED_NANOS) {
+            heartbeats.listenAfresh(now);
+        }
+        lastTickNanos = now;
+        release(polls);
+        release(spreads);
+        if (proposal.isDone()) {
+            nextCommand(copy.state(), now)
+                    .ifPresent(command -> proposal = submit(
+                            new MetadataMachine.Request(new UUID(random.nextLong(), random.nextLong()), command)));
+        }
+    }
+
+    private Optional<Command> nextCommand(ClusterState state, long now) {
+        if (state.version() == 0) {
+            return Optional.of(new Command.SetVoters(copy.asFounded(), 0));
+        }
+        List<NodeInfo> corrections = heartbeats.corrections(state, now);
+        if (!corrections.isEmpty()) {
+            corrections.forEach(
+                    node -> LOG.info("Node {} at {} is {}", node.name(), node.transport(), node.up() ? "up" : "down"));
+            return Optional.of(new Command.SeeNodes(corrections));
+        }
+        PlanInput input = new PlanInput(state.version(), heartbeats.downFor(rebuildAfter, state, now));
+        List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : Planner.plan(state, input.gone(), random);
+        if (changes.isEmpty()) {
+            needsNoPlan = input;
+            return Optional.empty();
+        }
+        changes.forEach(change -> LOG.info(
+                "Group {} on {} should be on {}",
+                change.from().id(),
+                change.from().members(),
+                change.to().target()));
+        return Optional.of(new Command.ChangeGroups(changes));
+    }
+
+    void resign() {
+        Stream.concat(polls.stream(), spreads.stream())
+                .forEach(held -> held.released().completeExceptionally(deposed()));
+    }
+
+    static CutlineException deposed() {
+        return ErrorCode.UNAVAILABLE.error("the node asked does not lead the metadata");
+    }
+}

@@ -1,0 +1,158 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.CheckedFile;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.CutlineException;
+import io.cutline.core.wire.Codec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.UUID;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The metadata in memory, and a checkpoint of it in one file. */
+final class MetadataMachine implements Machine {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataMachine.class);
+    private static final String FILE = "checkpoint";
+    private static final int ENTRIES_PER_CHECKPOINT = 500;
+    /** A request is resent for seconds only, and this many take far longer. */
+    private static final int REMEMBERED_REQUESTS = 4096;
+
+    sealed interface Entry {
+        Codec<Entry> ENCODING = Codec.of(Entry.class);
+    }
+
+    record Post(byte[] value) implements Entry {}
+
+    /** A request that is logged twice is applied once, and has the same outcome both times. */
+    record Request(UUID id, Command command) implements Entry {}
+
+    sealed interface Outcome {}
+
+    /** {@code version} is that of the first state that shows it. */
+    record Done(long version) implements Outcome {}
+
+    /** The code goes by name, since its number may change between releases. */
+    record Refused(String code, String message) implements Outcome {}
+
+    record Checkpoint(Position position, ClusterState state, byte[] bulletin, Map<UUID, Outcome> outcomes) {}
+
+    private final Path folder;
+    private final Runnable onChange;
+    private final SequencedMap<UUID, Outcome> outcomes = new LinkedHashMap<>();
+    private volatile ClusterState state = ClusterState.EMPTY;
+    private volatile byte[] bulletin = new byte[0];
+    private volatile Position durable = Position.NONE;
+    private int entriesSinceCheckpoint;
+
+    MetadataMachine(Path folder, Runnable onChange) throws IOException {
+        this.folder = folder;
+        this.onChange = onChange;
+        read(folder).ifPresent(this::restore);
+    }
+
+    ClusterState state() {
+        return state;
+    }
+
+    byte[] bulletin() {
+        return bulletin;
+    }
+
+    @Override
+    public Object apply(Position position, byte[] entry) {
+        Outcome outcome = switch (Entry.ENCODING.decode(entry)) {
+            case Post(byte[] value) -> {
+                bulletin = value;
+                yield new Done(state.version());
+            }
+            case Request(UUID id, Command command) -> outcomes.computeIfAbsent(id, _ -> run(command));
+        };
+        if (outcomes.size() > REMEMBERED_REQUESTS) {
+            outcomes.pollFirstEntry();
+        }
+        if (++entriesSinceCheckpoint >= ENTRIES_PER_CHECKPOINT) {
+            entriesSinceCheckpoint = 0;
+            checkpoint(position);
+        }
+        return outcome;
+    }
+
+    private Outcome run(Command command) {
+        ClusterState next;
+        try {
+            next = command.applyTo(state);
+        } catch (RuntimeException e) {
+            // Even a bug is only a refusal: thrown, it would stop every voter at this entry for ever.
+            CutlineException coded = CutlineException.of(e);
+            return new Refused(coded.code().name(), coded.getMessage());
+        }
+        if (!next.equals(state)) {
+            state = next.withVersion(next.version() + 1);
+            onChange.run();
+        }
+        return new Done(state.version());
+    }
+
+    private synchronized void checkpoint(Position position) {
+        try {
+            CheckedFile.write(
+                    folder.resolve(FILE), Checkpoint.class, new Checkpoint(position, state, bulletin, outcomes));
+            durable = position;
+        } catch (IOException e) {
+            LOG.warn("Could not checkpoint the metadata, so its log grows: {}", e.toString());
+        }
+    }
+
+    private void restore(Checkpoint checkpoint) {
+        state = checkpoint.state();
+        bulletin = checkpoint.bulletin();
+        outcomes.clear();
+        outcomes.putAll(checkpoint.outcomes());
+        durable = checkpoint.position();
+    }
+
+    void verify() throws IOException {
+        read(folder);
+    }
+
+    @Override
+    public Position durable() {
+        return durable;
+    }
+
+    @Override
+    public synchronized Snapshot snapshot() throws IOException {
+        Path pin = Files.createDirectories(folder.resolve("pins"))
+                .resolve(UUID.randomUUID().toString());
+        verify();
+        Files.copy(folder.resolve(FILE), pin);
+        return new Pinned(durable, Map.of(FILE, pin));
+    }
+
+    private record Pinned(Position position, Map<String, Path> files) implements Snapshot {
+        @Override
+        public void close() {
+            IOUtils.deleteFilesIgnoringExceptions(files.values());
+        }
+    }
+
+    @Override
+    public synchronized void install(Path received) throws IOException {
+        Checkpoint checkpoint =
+                read(received).orElseThrow(() -> new IOException("a snapshot of the metadata is empty"));
+        CheckedFile.write(folder.resolve(FILE), Checkpoint.class, checkpoint);
+        restore(checkpoint);
+    }
+
+    private static Optional<Checkpoint> read(Path folder) throws IOException {
+        return CheckedFile.read(folder.resolve(FILE), Checkpoint.class);
+    }
+}

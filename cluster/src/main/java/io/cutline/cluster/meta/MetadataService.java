@@ -1,0 +1,102 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.Bulletin;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers for the metadata whenever this node's copy leads it. */
+public final class MetadataService implements Bulletin {
+    private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
+    private static final Duration TICK = Duration.ofMillis(100);
+
+    private final RaftHost host;
+    private final Scheduler scheduler;
+    private final Duration rebuildAfter;
+    private final RandomGenerator random;
+    private volatile Optional<MetadataCopy> copy = Optional.empty();
+    private Optional<MetadataLeader> leader = Optional.empty();
+
+    public MetadataService(
+            Transport transport, RaftHost host, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+        this.host = host;
+        this.scheduler = scheduler;
+        this.rebuildAfter = rebuildAfter;
+        this.random = random;
+        serve(transport, MetadataCalls.POLL, MetadataLeader::poll);
+        serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
+        serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
+        serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
+        scheduler.repeat(TICK, this::tick);
+    }
+
+    private <Q, R> void serve(
+            Transport transport, Rpc<Q, R> rpc, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
+        transport.serve(
+                rpc,
+                (_, request) -> CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                _ -> handler.apply(
+                                        leader().filter(MetadataLeader::isReady).orElseThrow(MetadataLeader::deposed),
+                                        request),
+                                scheduler));
+    }
+
+    /** Opens this node's copy, in place of one that was closed. */
+    public Replica open(Path folder, GroupInfo group, Consumer<Throwable> onFailure) throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> scheduler.execute(this::tick));
+        MetadataCopy opened = new MetadataCopy(
+                group, machine, host.open(group.id(), folder.resolve("raft"), group.members(), machine, onFailure));
+        copy = Optional.of(opened);
+        return opened;
+    }
+
+    private void tick() {
+        leader().ifPresent(MetadataLeader::tick);
+    }
+
+    private Optional<MetadataLeader> leader() {
+        if (leader.isPresent() && !leader.get().stillLeads()) {
+            leader.get().resign();
+            leader = Optional.empty();
+        }
+        if (leader.isEmpty()) {
+            copy.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
+                LOG.info("Leading the metadata in term {}", term);
+                leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, random));
+            }));
+        }
+        return leader;
+    }
+
+    @Override
+    public OptionalLong leadingTerm() {
+        return copy.map(MetadataCopy::leadingTerm).orElse(OptionalLong.empty());
+    }
+
+    @Override
+    public byte[] current() {
+        return copy.map(MetadataCopy::bulletin).orElseGet(() -> new byte[0]);
+    }
+
+    @Override
+    public CompletableFuture<Void> post(long term, byte[] value) {
+        return copy.map(open ->
+                        open.submit(term, new MetadataMachine.Post(value)).thenRun(() -> {}))
+                .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
+    }
+}

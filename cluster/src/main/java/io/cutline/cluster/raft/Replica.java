@@ -1,0 +1,17 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+
+/** An open copy of a group: its member of the Raft group, and the state behind it. */
+public interface Replica extends AutoCloseable {
+    RaftCopy raft();
+
+    /** For each of its shards, in order. */
+    long[] documentCounts();
+
+    /** Reads its files against their checksums. Slow. Damage is a {@link CorruptCopyException}. */
+    void verify() throws IOException;
+
+    @Override
+    void close();
+}

@@ -1,0 +1,35 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.raft.RaftCopy;
+import java.util.Optional;
+
+/**
+ * How one copy is now.
+ *
+ * @param intact it holds the group's data, if perhaps an old state of it, and no damage has been found
+ * @param running absent unless it is open
+ * @param trouble why it last failed, or nothing
+ */
+public record CopyReport(boolean intact, Optional<Running> running, String trouble) {
+    /**
+     * An open copy.
+     *
+     * @param leads a quorum confirmed it, after it was asked
+     * @param recentCommitIndex the commit index of a second or two ago. Followers always trail the present one under load
+     */
+    public record Running(RaftCopy.Status status, boolean leads, long recentCommitIndex, long[] documentCounts) {}
+
+    public boolean leads() {
+        return running.filter(Running::leads).isPresent();
+    }
+
+    /** Whether this copy is out of doubt, and holds what that leader had lately committed. */
+    public boolean isCaughtUpWith(long term, long commitIndex) {
+        return intact
+                && running.map(Running::status)
+                        .filter(status -> status.role() == RaftCopy.Role.FOLLOWER
+                                && status.term() == term
+                                && status.appliedIndex() >= commitIndex)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,149 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.meta.Command;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.CutlineException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a group's leader does for it: says that it has started, moves it to its target, and hands over to its preferred leader. */
+final class Steward {
+    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+    /** A node that has just come back is cold, and may be about to fail again. */
+    private static final Duration STEADY_BEFORE_LEADING = Duration.ofSeconds(5);
+    /** Each hand-over stalls writes for a moment, so a node makes one at a time. */
+    private static final Duration BETWEEN_TRANSFERS = Duration.ofSeconds(1);
+
+    private static final Duration AFTER_TRANSFER = Duration.ofSeconds(15);
+    private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
+
+    private final OpenCopy copy;
+    private final RaftCopy raft;
+    private final Orders orders;
+    private final Keeper.Context context;
+    private long transferFromNanos = System.nanoTime();
+
+    Steward(OpenCopy copy, Orders orders, Keeper.Context context) {
+        this.copy = copy;
+        this.raft = copy.raft();
+        this.orders = orders;
+        this.context = context;
+    }
+
+    /** Takes one step, if this copy leads. A step that fails is taken again later, if it is still needed. */
+    void act(GroupInfo group) throws InterruptedException {
+        RaftCopy.Status status = raft.status();
+        try {
+            if (status.role() != RaftCopy.Role.LEADER) {
+                postponeTransfer(STEADY_BEFORE_LEADING);
+            } else if (!group.started()) {
+                settle(group);
+            } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {
+                move(group, status);
+            } else if (group.shardCount() > 0 && !group.target().getFirst().equals(context.self())) {
+                yieldToPreferred(group, status.term());
+            }
+        } catch (CutlineException e) {
+            LOG.info("Group {} must wait: {}", group.id(), e.getMessage());
+            orders.rest(AFTER_FAILURE);
+        }
+    }
+
+    /** Hands over to any member that is caught up, if this copy leads. */
+    void stepDown(GroupInfo group) throws InterruptedException {
+        RaftCopy.Status status = raft.status();
+        try {
+            if (status.role() == RaftCopy.Role.LEADER) {
+                for (String heir : caughtUp(group, group.target(), status.term()).stream()
+                        .limit(1)
+                        .toList()) {
+                    transfer(group, heir);
+                }
+            }
+        } catch (CutlineException e) {
+            LOG.info("Could not hand over group {}: {}", group.id(), e.getMessage());
+        }
+    }
+
+    private void move(GroupInfo group, RaftCopy.Status status) throws InterruptedException {
+        List<String> newcomers = group.target().stream()
+                .filter(node -> !status.members().contains(node))
+                .toList();
+        Map<String, CopyReport> reports = orders.await(context.peers().askPeers(newcomers, group.id()), group);
+        if (reports.values().stream()
+                        .filter(report -> report.running().isPresent())
+                        .count()
+                < newcomers.size()) {
+            return;
+        }
+        // A target that this node still shows may have been given up, and its copies deleted.
+        ClusterState current = orders.await(context.metadata().sync(), group);
+        if (current.groups().noneMatch(group::equals) || raft.status().term() != status.term()) {
+            return;
+        }
+        orders.await(raft.changeMembers(group.target()), group);
+        // Settling lets the old copies be deleted. So the new must be sound, and no later leader may have changed the
+        // voters.
+        List<String> arrivals = group.target().stream()
+                .filter(node -> !group.members().contains(node) && !node.equals(context.self()))
+                .toList();
+        if (caughtUp(group, arrivals, status.term()).containsAll(arrivals)
+                && orders.await(raft.confirmLeadership(status.term()), group)) {
+            settle(group);
+        }
+    }
+
+    private void settle(GroupInfo group) throws InterruptedException {
+        GroupChange change = new GroupChange(group, group.settledOn(group.target()));
+        if (!change.to().equals(group)) {
+            context.metadata().submit(new Command.ChangeGroups(List.of(change)));
+            // It is woken by the change. If none comes, it asks again.
+            orders.rest(AFTER_FAILURE);
+        }
+    }
+
+    private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
+        String preferred = group.target().getFirst();
+        if (!context.metadata().state().isUp(preferred)
+                || caughtUp(group, List.of(preferred), term).isEmpty()) {
+            postponeTransfer(STEADY_BEFORE_LEADING);
+        }
+        long now = System.nanoTime();
+        long slot = context.nextTransferNanos().get();
+        if (now - transferFromNanos >= 0
+                && now - slot >= 0
+                && context.nextTransferNanos().compareAndSet(slot, now + BETWEEN_TRANSFERS.toNanos())) {
+            postponeTransfer(AFTER_TRANSFER);
+            transfer(group, preferred);
+        }
+        orders.rest(AFTER_FAILURE);
+    }
+
+    private void postponeTransfer(Duration time) {
+        long from = System.nanoTime() + time.toNanos();
+        if (from - transferFromNanos > 0) {
+            transferFromNanos = from;
+        }
+    }
+
+    private void transfer(GroupInfo group, String heir) throws InterruptedException {
+        LOG.info("Handing group {} over to {}", group.id(), heir);
+        orders.await(raft.transferLeadership(heir), group);
+    }
+
+    /** Those of the other nodes whose copies are caught up, in the order given. */
+    private List<String> caughtUp(GroupInfo group, List<String> nodes, long term) throws InterruptedException {
+        long commitIndex = copy.recentCommitIndex();
+        Map<String, CopyReport> reports = orders.await(context.peers().askPeers(nodes, group.id()), group);
+        return nodes.stream()
+                .filter(node -> reports.containsKey(node) && reports.get(node).isCaughtUpWith(term, commitIndex))
+                .toList();
+    }
+}
