@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimClock;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
@@ -11,9 +12,9 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Mapping;
+import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -128,25 +129,32 @@ final class CutWorld {
 
     private Timelines timelines(Map<UUID, Replica> local) {
         Timelines honest = (group, early, late) ->
-                local.get(group).timeline().committedAt(local.get(group).raft(), early, late);
+                local.get(group).timeline().committedAt(new Led(local.get(group).raft(), bug), early, late);
         return switch (bug) {
-            case NONE, LEDGER_FORGOTTEN -> honest;
             case NO_REFUSAL_CHECK -> (group, early, _) -> honest.committedAt(group, early, early - 1);
-            case NO_LEADERSHIP_CHECK ->
-                (group, early, late) -> local.get(group)
-                        .timeline()
-                        .committedAt(credulous(local.get(group).raft()), early, late);
             case NEWEST_READERS -> CutService.asOfLastRefresh(honest);
+            default -> honest;
         };
     }
 
-    private static RaftCopy credulous(RaftCopy raft) {
-        return (RaftCopy) Proxy.newProxyInstance(
-                RaftCopy.class.getClassLoader(),
-                new Class<?>[] {RaftCopy.class},
-                (_, method, args) -> method.getName().equals("confirmLeadership")
-                        ? CompletableFuture.completedFuture(true)
-                        : method.invoke(raft, args));
+    private record Led(ModelLog<Write>.Copy copy, Bug bug) implements LeaderLog {
+        @Override
+        public RaftCopy.Status status() {
+            RaftCopy.Role role = copy.leadingTerm().isPresent() ? RaftCopy.Role.LEADER : RaftCopy.Role.FOLLOWER;
+            return new RaftCopy.Status(role, copy.leadingTerm().orElse(0), Optional.empty(), List.of(), 0, 0);
+        }
+
+        @Override
+        public CompletableFuture<Object> submit(long term, byte[] entry) {
+            throw new AssertionError("a cut writes to no shard's log");
+        }
+
+        @Override
+        public CompletableFuture<Boolean> confirmLeadership(long term) {
+            return bug == Bug.NO_LEADERSHIP_CHECK
+                    ? CompletableFuture.completedFuture(true)
+                    : copy.confirmLeadership(term);
+        }
     }
 
     private Bulletin bulletin(ModelLog<byte[]>.Copy copy) {

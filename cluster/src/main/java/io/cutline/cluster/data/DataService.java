@@ -154,11 +154,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     private GroupCalls.Leading leading(UUID group) {
-        return Optional.ofNullable(copies.get(group))
-                .map(copy -> copy.raft().status())
-                .filter(status -> status.role() == RaftCopy.Role.LEADER)
-                .<GroupCalls.Leading>map(status -> new GroupCalls.Leading.Yes(status.term(), status.appliedIndex()))
-                .orElseGet(GroupCalls.Leading.No::new);
+        return Optional.ofNullable(copies.get(group)).map(GroupCopy::leading).orElseGet(GroupCalls.Leading.No::new);
     }
 
     private CompletableFuture<GroupCalls.Reply> enqueue(GroupCalls.Request request) {

@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.Replica;
 import io.cutline.core.ErrorCode;
 import io.cutline.shard.Shard;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -59,11 +60,15 @@ public final class GroupCopy implements Replica {
         }
     }
 
+    GroupCalls.Leading leading() {
+        return leader.leading();
+    }
+
     CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request) {
         try {
             return leader.answer(request);
-        } catch (IOException e) {
-            onFailure.accept(e);
+        } catch (UncheckedIOException e) {
+            onFailure.accept(e.getCause());
             throw ErrorCode.UNAVAILABLE.error("the leader's copy cannot be read: ", e.getMessage());
         }
     }

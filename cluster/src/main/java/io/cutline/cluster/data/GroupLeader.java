@@ -5,11 +5,14 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.RecentOutcomes.Recall;
+import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
+import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers writes and real-time reads while a copy leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
-    private final RaftCopy raft;
+    private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
     private final WriteAdmission admission;
@@ -31,7 +34,11 @@ final class GroupLeader {
     private long submittedTerm;
 
     GroupLeader(
-            RaftCopy raft, GroupMachine machine, Timeline timeline, WriteAdmission admission, InstantSource wallClock) {
+            LeaderLog raft,
+            GroupMachine machine,
+            Timeline timeline,
+            WriteAdmission admission,
+            InstantSource wallClock) {
         this.raft = raft;
         this.machine = machine;
         this.timeline = timeline;
@@ -39,18 +46,22 @@ final class GroupLeader {
         this.wallClock = wallClock;
     }
 
-    /** May read from disk before it returns. */
-    CompletableFuture<Reply> answer(Request request) throws IOException {
+    GroupCalls.Leading leading() {
+        RaftCopy.Status status = raft.status();
+        return status.role() == RaftCopy.Role.LEADER
+                ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex())
+                : new GroupCalls.Leading.No();
+    }
+
+    /** May read from disk before it returns, and throws UncheckedIOException if that fails. */
+    CompletableFuture<Reply> answer(Request request) {
         RaftCopy.Status status = raft.status();
         if (status.role() != RaftCopy.Role.LEADER || status.term() != request.term()) {
             return CompletableFuture.completedFuture(new Reply.NotLeader());
         }
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply);
-            case Operation.Get(int shard, String id) ->
-                reveal(
-                        request.term(),
-                        new Result.Found(machine.files().shard(shard).get(id)));
+            case Operation.Get(int shard, String id) -> reveal(request.term(), new Result.Found(get(shard, id)));
             case Operation.Count _ ->
                 reveal(
                         request.term(),
@@ -58,6 +69,14 @@ final class GroupLeader {
                                 .mapToLong(Shard::count)
                                 .sum()));
         };
+    }
+
+    private Lookup get(int shard, String id) {
+        try {
+            return machine.files().shard(shard).get(id);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The quorum is asked after the read, so the read saw nothing of a later leader's and missed nothing either. */

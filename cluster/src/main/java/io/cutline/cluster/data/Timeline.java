@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
@@ -93,7 +94,7 @@ public final class Timeline {
      * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
      * if this copy cannot vouch for that.
      */
-    public CompletableFuture<Optional<long[]>> committedAt(RaftCopy raft, long early, long late) {
+    public CompletableFuture<Optional<long[]>> committedAt(LeaderLog raft, long early, long late) {
         RaftCopy.Status status = raft.status();
         Optional<long[]> seqNos =
                 status.role() == RaftCopy.Role.LEADER ? lookBack(status.term(), early, late) : Optional.empty();

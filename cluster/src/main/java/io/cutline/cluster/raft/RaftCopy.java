@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group. Thread-safe, and only {@link #close} blocks. */
-public interface RaftCopy extends AutoCloseable {
+public interface RaftCopy extends LeaderLog, AutoCloseable {
     enum Role {
         /** Started, and not yet known to hold what it once promised. It neither votes nor answers. */
         DOUBTFUL,
@@ -23,21 +23,6 @@ public interface RaftCopy extends AutoCloseable {
      */
     record Status(
             Role role, long term, Optional<String> leader, List<String> members, long appliedIndex, long commitIndex) {}
-
-    /** Cheap enough to call for every request. */
-    Status status();
-
-    /**
-     * Appends an entry once, and gives the machine's result after a quorum has synced it. The machine sees it only if it
-     * was appended in {@code term}. On failure the outcome is unknown.
-     */
-    CompletableFuture<Object> submit(long term, byte[] entry);
-
-    /**
-     * True if a quorum, asked after this call began, had seen no term later than the one that this copy leads in. It
-     * proves that no later leader had been elected when the call began. Calls on one node share their messages.
-     */
-    CompletableFuture<Boolean> confirmLeadership(long term);
 
     /** On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters. */
     CompletableFuture<Void> changeMembers(List<String> members);

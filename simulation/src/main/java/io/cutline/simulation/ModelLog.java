@@ -1,15 +1,11 @@
-package io.cutline.cut;
+package io.cutline.simulation;
 
-import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.core.rpc.NoReply;
-import io.cutline.simulation.SimNode;
-import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,7 +16,7 @@ import java.util.function.Predicate;
  * Stands in for a Raft group of three. The committed entries are one true list, but each copy learns of entries and
  * of terms only by messages, so a deposed leader goes on believing that it leads.
  */
-final class ModelLog<T> {
+public final class ModelLog<T> {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final Simulation sim;
@@ -29,36 +25,30 @@ final class ModelLog<T> {
     private final Map<String, Long> seenTerms = new HashMap<>();
     private final Map<String, Copy> copies = new HashMap<>();
     private long term;
-    private String leader;
 
-    ModelLog(Simulation sim, List<String> members) {
+    public ModelLog(Simulation sim, List<String> members) {
         this.sim = sim;
         this.members = members;
     }
 
-    List<String> members() {
+    public List<String> members() {
         return members;
     }
 
-    List<T> committed() {
+    public List<T> committed() {
         return committed;
     }
 
-    Optional<String> leader() {
-        return Optional.ofNullable(leader);
-    }
-
     /** Starts a process's copy. It is told how many entries it has applied, each time that this rises. */
-    Copy open(SimNode node, Consumer<Integer> onApplied) {
+    public Copy open(SimNode node, Consumer<Integer> onApplied) {
         Copy copy = new Copy(node, onApplied);
         copies.put(node.self(), copy);
         return copy;
     }
 
     /** The third member hears nothing of this election. */
-    void elect(String candidate, String voter) {
+    public void elect(String candidate, String voter) {
         long won = ++term;
-        leader = candidate;
         seenTerms.put(candidate, won);
         seenTerms.put(voter, won);
         Copy copy = copies.get(candidate);
@@ -69,7 +59,7 @@ final class ModelLog<T> {
         });
     }
 
-    final class Copy implements RaftCopy {
+    public final class Copy {
         private final SimNode node;
         private final Consumer<Integer> onApplied;
         private int applied;
@@ -80,11 +70,11 @@ final class ModelLog<T> {
             this.onApplied = onApplied;
         }
 
-        OptionalLong leadingTerm() {
+        public OptionalLong leadingTerm() {
             return ledTerm == seenTerms.getOrDefault(node.self(), 0L) ? OptionalLong.of(ledTerm) : OptionalLong.empty();
         }
 
-        int applied() {
+        public int applied() {
             return applied;
         }
 
@@ -95,7 +85,7 @@ final class ModelLog<T> {
         }
 
         /** Gives the entry's place, once this copy has applied it. An entry may commit and its leader never hear. */
-        CompletableFuture<Integer> append(long inTerm, T entry) {
+        public CompletableFuture<Integer> append(long inTerm, T entry) {
             AtomicInteger place = new AtomicInteger(-1);
             return askPeers(_ -> {
                         if (term == inTerm && place.compareAndSet(-1, committed.size())) {
@@ -109,7 +99,6 @@ final class ModelLog<T> {
                     });
         }
 
-        @Override
         public CompletableFuture<Boolean> confirmLeadership(long inTerm) {
             return askPeers(peer -> seenTerms.getOrDefault(peer, 0L) <= inTerm).handle((_, failure) -> failure == null);
         }
@@ -137,43 +126,5 @@ final class ModelLog<T> {
             }
             return quorum;
         }
-
-        @Override
-        public Status status() {
-            return new Status(
-                    leadingTerm().isPresent() ? Role.LEADER : Role.FOLLOWER,
-                    ledTerm,
-                    Optional.empty(),
-                    members,
-                    applied,
-                    applied);
-        }
-
-        @Override
-        public CompletableFuture<Object> submit(long inTerm, byte[] entry) {
-            return notModelled();
-        }
-
-        @Override
-        public CompletableFuture<Void> changeMembers(List<String> voters) {
-            return notModelled();
-        }
-
-        @Override
-        public CompletableFuture<Void> transferLeadership(String to) {
-            return notModelled();
-        }
-
-        @Override
-        public CompletableFuture<Void> forceMembers(List<String> survivors) {
-            return notModelled();
-        }
-
-        private <R> CompletableFuture<R> notModelled() {
-            throw new AssertionError("cuts do not use this");
-        }
-
-        @Override
-        public void close() {}
     }
 }

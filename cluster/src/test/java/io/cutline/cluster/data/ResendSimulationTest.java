@@ -1,0 +1,242 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.raft.LeaderLog;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real path from a write's node to its leader's shard, over a model log, while leaders change and messages go astray. */
+class ResendSimulationTest {
+    private static final List<String> MEMBERS = List.of("n0", "n1", "n2");
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, MEMBERS, MEMBERS);
+    private static final IndexInfo INDEX =
+            new IndexInfo("i", new UUID(0, 2), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(GROUP));
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aWriteIsAppliedAtMostOnceAndItsAnswerIsTrue() {
+        LongStream.range(0, Integer.getInteger("cutline.seeds", 200))
+                .parallel()
+                .forEach(seed -> new Story(seed, true).run());
+    }
+
+    @Test
+    void whileNoCopyRestartsEveryWriteGetsThrough() {
+        LongStream.range(0, Integer.getInteger("cutline.seeds", 200))
+                .parallel()
+                .forEach(seed -> assertThat(new Story(seed, false).run())
+                        .as("seed %d", seed)
+                        .allMatch(WriteResult.Applied.class::isInstance));
+    }
+
+    private final class Story {
+        private record Logged(long term, byte[] entry) {}
+
+        private final long seed;
+        private final boolean restarts;
+        private final Simulation sim;
+        private final ModelLog<Logged> log;
+        private final Documents documents;
+        private final Map<String, ListShard> shards = new HashMap<>();
+        private final Map<String, GroupMachine> machines = new HashMap<>();
+        private final Map<String, CompletableFuture<WriteResult>> answers = new LinkedHashMap<>();
+        private final List<CompletableFuture<Lookup>> readsOfAcknowledged = new ArrayList<>();
+
+        Story(long seed, boolean restarts) {
+            this.seed = seed;
+            this.restarts = restarts;
+            sim = new Simulation(seed);
+            log = new ModelLog<>(sim, MEMBERS);
+            MEMBERS.forEach(this::start);
+            log.elect("n0", "n1");
+            ClusterState state = new ClusterState(1, Map.of(), Map.of("i", INDEX));
+            documents = documentsOn(sim.start("client"), state);
+        }
+
+        private static Documents documentsOn(SimNode node, ClusterState state) {
+            return new Documents(node, node, new Catalog() {
+                @Override
+                public ClusterState state() {
+                    return state;
+                }
+
+                @Override
+                public CompletableFuture<ClusterState> sync() {
+                    return CompletableFuture.completedFuture(state);
+                }
+            });
+        }
+
+        Collection<WriteResult> run() {
+            for (int step = 0; step < 400; step++) {
+                write("doc" + step);
+                if (sim.random().nextInt(10) == 0) {
+                    fault();
+                }
+                sim.run(Duration.ofMillis(sim.random().nextInt(20)));
+            }
+            sim.network().heal();
+            sim.run(Duration.ofSeconds(2));
+            log.elect("n0", "n1");
+            sim.run(Duration.ofSeconds(30));
+            judge(shards.get("n0").ids());
+            return answers.values().stream().map(CompletableFuture::join).toList();
+        }
+
+        private void judge(List<String> applied) {
+            assertThat(applied).as("seed %d", seed).doesNotHaveDuplicates();
+            answers.forEach((id, answer) -> {
+                assertThat(answer).as("seed %d: %s", seed, id).isCompleted();
+                if (answer.join() instanceof WriteResult.Applied(var _, Version version)) {
+                    assertThat(applied.indexOf(id))
+                            .as("seed %d: the number of %s", seed, id)
+                            .isEqualTo(version.seqNo());
+                }
+            });
+            assertThat(readsOfAcknowledged)
+                    .as("seed %d", seed)
+                    .isNotEmpty()
+                    .allMatch(read -> read.getNow(null) instanceof Lookup.Found);
+        }
+
+        private void write(String id) {
+            CompletableFuture<WriteResult> answer = documents
+                    .write(INDEX, List.of(new Write.Create(id, new byte[0])))
+                    .thenApply(List::getFirst);
+            answers.put(id, answer);
+            answer.thenAccept(result -> {
+                if (result instanceof WriteResult.Applied && sim.random().nextInt(4) == 0) {
+                    // A new node knows no leader, so it may well ask a deposed one.
+                    ClusterState state = new ClusterState(1, Map.of(), Map.of("i", INDEX));
+                    readsOfAcknowledged.add(
+                            documentsOn(sim.start("reader of " + id), state).get(INDEX, id));
+                }
+            });
+        }
+
+        private void fault() {
+            int chosen = sim.random().nextInt(3);
+            String name = MEMBERS.get(chosen);
+            SimNode node = sim.node(name).orElseThrow();
+            switch (sim.random().nextInt(restarts ? 8 : 6)) {
+                case 0, 1 ->
+                    log.elect(name, MEMBERS.get((chosen + 1 + sim.random().nextInt(2)) % 3));
+                case 2 -> {
+                    node.pause();
+                    sim.after(Duration.ofMillis(sim.random().nextInt(1500)), node::resume);
+                }
+                case 3 -> sim.network().block(name, "client");
+                case 4 -> sim.network().delayMessages(0.3, Duration.ofMillis(100));
+                case 5 -> sim.network().heal();
+                case 6 -> unchecked(() -> machines.get(name).checkpoint(() -> sim.run(Duration.ofMillis(10))));
+                default -> start(name);
+            }
+        }
+
+        private void start(String name) {
+            unchecked(() -> {
+                SimNode node = sim.start(name);
+                Path data = Files.createDirectories(folder.resolve(seed + name));
+                Timeline timeline = new Timeline(node);
+                GroupMachine machine = new GroupMachine(
+                        data,
+                        GROUP,
+                        (_, _) -> shards.computeIfAbsent(name, _ -> new ListShard())
+                                .reopen(),
+                        timeline);
+                machines.put(name, machine);
+                Led led = new Led(node, machine);
+                GroupLeader leader = new GroupLeader(
+                        led, machine, timeline, new WriteAdmission(data), InstantSource.fixed(Instant.EPOCH));
+                node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
+                node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));
+            });
+        }
+
+        private final class Led implements LeaderLog {
+            private final ModelLog<Logged>.Copy copy;
+            private final Map<Integer, Outcome> outcomes = new HashMap<>();
+
+            Led(SimNode node, GroupMachine machine) {
+                long replayAfter = machine.durable().index();
+                copy = log.open(node, count -> {
+                    Logged logged = log.committed().get(count - 1);
+                    if (count - 1 > replayAfter) {
+                        unchecked(() -> outcomes.put(
+                                count - 1,
+                                machine.apply(new Machine.Position(logged.term(), count - 1), logged.entry())));
+                    }
+                });
+            }
+
+            @Override
+            public RaftCopy.Status status() {
+                RaftCopy.Role role = copy.leadingTerm().isPresent() ? RaftCopy.Role.LEADER : RaftCopy.Role.FOLLOWER;
+                return new RaftCopy.Status(
+                        role,
+                        copy.leadingTerm().orElse(0),
+                        Optional.empty(),
+                        MEMBERS,
+                        copy.applied() - 1,
+                        copy.applied() - 1);
+            }
+
+            @Override
+            public CompletableFuture<Object> submit(long term, byte[] entry) {
+                return copy.append(term, new Logged(term, entry)).thenApply(outcomes::get);
+            }
+
+            @Override
+            public CompletableFuture<Boolean> confirmLeadership(long term) {
+                return copy.confirmLeadership(term);
+            }
+        }
+    }
+
+    private interface Io {
+        void run() throws IOException;
+    }
+
+    private static void unchecked(Io io) {
+        try {
+            io.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
