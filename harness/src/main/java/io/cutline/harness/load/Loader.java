@@ -41,14 +41,15 @@ public final class Loader {
         bulks = new BulkClient(router, PATIENCE);
     }
 
-    /**
-     * Fails if one of the indices exists: it may be somebody's own.
-     *
-     * @param progress is told, from many threads, how many documents are saved so far
-     */
-    public void load(int replicas, LongConsumer progress) {
+    /** Fails if one of the indices exists: it may be somebody's own. */
+    public void createIndices(int replicas) {
         data.profile().tables().forEach(table -> create(table, replicas));
         rest.awaitGreen(PATIENCE);
+    }
+
+    /** @param progress is told, from many threads, how many documents are saved so far */
+    public void load(int replicas, LongConsumer progress) {
+        createIndices(replicas);
         var saved = new AtomicLong();
         for (Table table : data.profile().tables()) {
             fill(table, count -> progress.accept(saved.addAndGet(count)));

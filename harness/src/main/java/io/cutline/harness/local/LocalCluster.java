@@ -222,6 +222,10 @@ public final class LocalCluster implements AutoCloseable {
             builder.environment()
                     .merge("JAVA_TOOL_OPTIONS", String.join(" ", options.jvmOptions), (a, b) -> a + " " + b);
         }
+        if (!nodes.isEmpty()) {
+            // A node that returns runs the same build as its peers, even if the sources have been edited since.
+            builder.environment().put("CUTLINE_NO_BUILD", "1");
+        }
         processes.run(builder);
         nodes = Node.readAll(dir.resolve("cluster.json"));
         nodes.forEach(node -> processes.adopt(node.pid()));
