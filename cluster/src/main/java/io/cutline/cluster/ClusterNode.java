@@ -10,6 +10,8 @@ import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.raft.RaftSettings;
+import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.CopyCalls;
 import io.cutline.cluster.recovery.Keeper;
 import io.cutline.cluster.state.Admin;
@@ -59,7 +61,7 @@ public final class ClusterNode implements AutoCloseable {
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind()));
         shardStore = own(new LuceneShardStore(System::nanoTime));
-        RaftHost raft = null; // RatisHost
+        RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
         catalog = new MetadataClient(

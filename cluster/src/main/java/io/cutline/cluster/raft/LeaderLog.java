@@ -9,7 +9,7 @@ public interface LeaderLog {
 
     /**
      * Appends an entry once, and gives the machine's result after a quorum has synced it. The machine sees it only if it
-     * was appended in {@code term}. On failure the outcome is unknown.
+     * was appended in {@code term}. On failure the outcome is unknown, unless it is {@link NotAppended}.
      */
     CompletableFuture<Object> submit(long term, byte[] entry);
 

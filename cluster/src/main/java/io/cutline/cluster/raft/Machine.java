@@ -6,9 +6,14 @@ import java.util.Map;
 
 /** The state that a Raft group replicates. One thread at a time applies entries or installs a snapshot. */
 public interface Machine {
-    /** A place in the log. */
-    record Position(long term, long index) {
+    /** A place in the log. Of two logs, the one whose last place is greater is the more up to date. */
+    record Position(long term, long index) implements Comparable<Position> {
         public static final Position NONE = new Position(0, -1);
+
+        @Override
+        public int compareTo(Position other) {
+            return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
+        }
     }
 
     /**

@@ -24,7 +24,10 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
     record Status(
             Role role, long term, Optional<String> leader, List<String> members, long appliedIndex, long commitIndex) {}
 
-    /** On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters. */
+    /**
+     * On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters, one at a
+     * time. A failure may leave it half done, and calling again carries on.
+     */
     CompletableFuture<Void> changeMembers(List<String> members);
 
     /** On the leader: hands over to another member. */

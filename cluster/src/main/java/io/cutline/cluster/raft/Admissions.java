@@ -1,0 +1,48 @@
+package io.cutline.cluster.raft;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+
+/**
+ * A leader's side of the doubtful-copy rule: which followers it may let back in.
+ *
+ * <p>When a follower shows a nonce, the leader commits a marker without it. That proves that the leader is current, and
+ * that the marker comes after everything the follower ever acknowledged. It also voids any vote that the follower cast
+ * and forgot, since that candidate's log lacks the marker.
+ */
+final class Admissions {
+    private record Ticket(long term, long nonce, CompletableFuture<Long> index) {}
+
+    private final LogView log;
+    private final Map<String, Ticket> tickets = new ConcurrentHashMap<>();
+
+    Admissions(LogView log) {
+        this.log = log;
+    }
+
+    /** The follower refused an append of this term, and showed its nonce. */
+    void request(String follower, long term, long nonce) {
+        Ticket known = tickets.get(follower);
+        if (known == null
+                || known.term() != term
+                || known.nonce() != nonce
+                || known.index().isCompletedExceptionally()) {
+            tickets.put(follower, new Ticket(term, nonce, log.commitMarker(term)));
+        }
+    }
+
+    /** After a roll call, which needs no marker: the leader's first entry will be at {@code index}. */
+    void grant(String follower, long term, long nonce, long index) {
+        tickets.put(follower, new Ticket(term, nonce, CompletableFuture.completedFuture(index)));
+    }
+
+    /** What to send along with an append of this term. */
+    Optional<Gate.Admission> of(String follower, long term) {
+        return Optional.ofNullable(tickets.get(follower))
+                .filter(ticket -> ticket.term() == term && ticket.index().state() == Future.State.SUCCESS)
+                .map(ticket -> new Gate.Admission(ticket.nonce(), ticket.index().resultNow()));
+    }
+}

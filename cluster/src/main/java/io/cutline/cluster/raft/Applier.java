@@ -1,0 +1,140 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/**
+ * Ratis's state machine: puts parts together and hands them to the {@link Machine}. It never throws at Ratis, whose
+ * shutdown can hang on that. It fails the copy instead, and ignores what follows.
+ */
+final class Applier extends BaseStateMachine {
+    private final Wiring wiring;
+    private final List<ByteString> parts = new ArrayList<>();
+    private long lastCallId;
+    private boolean halted;
+    private volatile long appliedIndex;
+    private volatile Machine.Position durable;
+
+    /** @param appliedIndex how far an earlier run took the machine, which may be past what is durable */
+    Applier(Wiring wiring, Machine.Position durable, long appliedIndex) {
+        this.wiring = wiring;
+        this.durable = durable;
+        this.appliedIndex = Math.max(appliedIndex, durable.index());
+        setLastAppliedTermIndex(TermIndex.valueOf(durable.term(), durable.index()));
+    }
+
+    long appliedIndex() {
+        return appliedIndex;
+    }
+
+    Machine.Position durable() {
+        return durable;
+    }
+
+    /** Ratis reads this position several times as it starts, and must find it unchanged, so it moves only here. */
+    void refreshDurable() {
+        durable = wiring.machine().durable();
+    }
+
+    /** Once this returns, the machine is given no more entries. */
+    synchronized void halt() {
+        halted = true;
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        Machine.Position position = durable;
+        return position.index() < 0 ? null : new FileListSnapshotInfo(List.of(), position.term(), position.index());
+    }
+
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        RaftClientRequest request = transaction.getClientRequest();
+        CompletableFuture<Object> outcome = request != null && request.getMessage() instanceof Part part
+                ? part.outcome()
+                : new CompletableFuture<>();
+        LogEntryProto entry = transaction.getLogEntry();
+        Runnable reply = apply(entry, outcome);
+        notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+        reply.run();
+        return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** Gives back the step that tells the submitter, to be run outside the lock. */
+    private synchronized Runnable apply(LogEntryProto entry, CompletableFuture<Object> outcome) {
+        StateMachineLogEntryProto part = entry.getStateMachineLogEntry();
+        ByteBuffer header = part.getLogData().substring(0, Part.HEADER_BYTES).asReadOnlyByteBuffer();
+        if (header.getLong() != entry.getTerm()) {
+            return () -> outcome.completeExceptionally(new NotAppended(ErrorCode.UNAVAILABLE, "the term has changed"));
+        }
+        int flags = header.get();
+        if (!collect(part, flags) || halted || entry.getIndex() <= appliedIndex) {
+            parts.removeIf(_ -> (flags & Part.LAST) != 0);
+            return () -> {};
+        }
+        byte[] whole = ByteString.copyFrom(parts).toByteArray();
+        parts.clear();
+        try {
+            Object result = (flags & Part.MARKER) != 0
+                    ? Long.valueOf(entry.getIndex())
+                    : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
+            return () -> outcome.complete(result);
+        } catch (Throwable failure) {
+            halted = true;
+            return () -> wiring.fail().accept(failure);
+        }
+    }
+
+    /** True once an entry is whole. Its parts have consecutive call ids, and one that was cut short is dropped. */
+    private boolean collect(StateMachineLogEntryProto part, int flags) {
+        boolean first = (flags & Part.FIRST) != 0;
+        boolean follows = !first && !parts.isEmpty() && part.getCallId() == lastCallId + 1;
+        if (!follows) {
+            parts.clear();
+        }
+        if (!first && !follows) {
+            return false;
+        }
+        lastCallId = part.getCallId();
+        parts.add(part.getLogData().substring(Part.HEADER_BYTES));
+        return (flags & Part.LAST) != 0;
+    }
+
+    @Override
+    public synchronized void notifyTermIndexUpdated(long term, long index) {
+        super.notifyTermIndexUpdated(term, index);
+        if (!halted) {
+            appliedIndex = Math.max(appliedIndex, index);
+        }
+    }
+
+    /** Ratis calls this before each sync of the log, and waits. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            wiring.folder().syncNewSegments();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        wiring.fail().accept(cause);
+    }
+}

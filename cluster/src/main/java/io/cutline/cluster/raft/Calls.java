@@ -1,0 +1,58 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.rpc.Rpc;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/** The calls that carry Ratis's messages, which travel in its own encoding. */
+final class Calls {
+    public record Encoded(UUID group, byte[] message) {}
+
+    public record Append(UUID group, long term, Optional<Gate.Admission> admission, byte[] message) {}
+
+    public sealed interface AppendReply {
+        record Answered(byte[] message) implements AppendReply {}
+
+        record Doubtful(long nonce) implements AppendReply {}
+
+        /** To a ping: alive, and still working on something earlier. */
+        record Busy() implements AppendReply {}
+    }
+
+    /** One stretch of one file of a snapshot. */
+    public record Piece(UUID group, long term, UUID transfer, String file, long offset, byte[] bytes, long checksum) {}
+
+    /** @param configuration the log entry that names the voters, since the log that held it is replaced */
+    public record Install(
+            UUID group,
+            long term,
+            UUID transfer,
+            Machine.Position position,
+            Map<String, Long> sizes,
+            byte[] configuration) {}
+
+    public record Change(UUID group, List<String> members) {}
+
+    static final Rpc<Encoded, byte[]> VOTE = Rpc.of("raft.vote", Rpc.Lane.CONTROL, Encoded.class, byte[].class);
+    static final Rpc<Encoded, byte[]> STAND = Rpc.of("raft.stand", Rpc.Lane.CONTROL, Encoded.class, byte[].class);
+    static final Rpc<Append, AppendReply> APPEND =
+            Rpc.of("raft.append", Rpc.Lane.WRITE, Append.class, AppendReply.class);
+    /** An empty append, sent while the leader waits for the reply to something larger. */
+    static final Rpc<Append, AppendReply> PING = Rpc.of("raft.ping", Rpc.Lane.CONTROL, Append.class, AppendReply.class);
+
+    static final Rpc<Piece, Rpc.Empty> PIECE = Rpc.of("raft.piece", Rpc.Lane.BULK, Piece.class, Rpc.Empty.class);
+    static final Rpc<Install, Rpc.Empty> INSTALL =
+            Rpc.of("raft.install", Rpc.Lane.BULK, Install.class, Rpc.Empty.class);
+    static final Rpc<Change, Rpc.Empty> CHANGE = Rpc.of("raft.change", Rpc.Lane.CONTROL, Change.class, Rpc.Empty.class);
+
+    private Calls() {}
+
+    static long checksum(byte[] bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return crc.getValue();
+    }
+}

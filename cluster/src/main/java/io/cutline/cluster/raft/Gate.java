@@ -1,0 +1,164 @@
+package io.cutline.cluster.raft;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides what one copy may do in its group. Nothing here is stored: each start begins in doubt.
+ *
+ * <pre>
+ * Doubtful ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
+ *    └────── every copy's pledge ────▶ Chosen ──── applied up to the index ──▶ Trusted
+ * any ────── its own pledge ─────────▶ Doubtful, under a new nonce
+ * </pre>
+ */
+final class Gate {
+    private sealed interface Standing {}
+
+    /** Takes no part in Raft. The nonce tells answers meant for this state from any that were sent before it. */
+    private record Doubtful(long nonce) implements Standing {}
+
+    /** Takes appends from {@code term} on. Whatever it once promised lies before {@code index}, or is void. */
+    private record Admitted(long term, long index) implements Standing {}
+
+    /** Admitted, and has every copy's leave to lead in {@code term}. */
+    private record Chosen(long term, long index) implements Standing {}
+
+    private record Trusted() implements Standing {}
+
+    /** A leader's word to the copy that showed this nonce: you are whole once you have applied this index. */
+    public record Admission(long nonce, long index) {}
+
+    /** A copy's answer to a roll call. */
+    public record Report(long term, Machine.Position last, boolean trusted, boolean leading, int rank) {}
+
+    /** A copy's promise to take nothing from any leader until one admits this nonce. */
+    public record Pledge(long nonce, Machine.Position last) {}
+
+    /** What becomes of this copy's request for a vote. */
+    sealed interface Candidacy {
+        /** An ordinary election. */
+        record Ask() implements Candidacy {}
+
+        /** The roll call was the election. */
+        record Granted() implements Candidacy {}
+
+        /** The roll call was for a later term, so move to this one and stand again. */
+        record Advance(long term) implements Candidacy {}
+
+        record Wait() implements Candidacy {}
+    }
+
+    private final String self;
+    private final boolean preferred;
+    private final LogView log;
+    private final LongSupplier nonces;
+    private volatile Standing standing;
+    private long pledgedTerm;
+
+    /** @param preferred whether this copy should win a roll call among equal logs */
+    Gate(String self, boolean preferred, LogView log, LongSupplier nonces) {
+        this.self = self;
+        this.preferred = preferred;
+        this.log = log;
+        this.nonces = nonces;
+        standing = new Doubtful(nonces.getAsLong());
+    }
+
+    /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
+    synchronized void reset() {
+        standing = log.voters().all().equals(List.of(self)) ? new Trusted() : new Doubtful(nonces.getAsLong());
+    }
+
+    /** Whether this copy may vote, stand and answer. */
+    boolean isTrusted() {
+        return standing instanceof Trusted || (hasCaughtUp() && promote());
+    }
+
+    private boolean hasCaughtUp() {
+        return switch (standing) {
+            case Doubtful _ -> false;
+            case Admitted admitted -> log.appliedIndex() >= admitted.index();
+            case Chosen chosen -> log.appliedIndex() >= chosen.index();
+            case Trusted _ -> true;
+        };
+    }
+
+    private synchronized boolean promote() {
+        if (!hasCaughtUp()) {
+            return false;
+        }
+        standing = new Trusted();
+        return true;
+    }
+
+    /** Takes note of an admission that came with an append. Gives the nonce if the copy still waits for one. */
+    synchronized OptionalLong admit(long term, Optional<Admission> admission) {
+        if (!(standing instanceof Doubtful(long nonce))) {
+            return OptionalLong.empty();
+        }
+        if (admission.isEmpty() || admission.get().nonce() != nonce) {
+            return OptionalLong.of(nonce);
+        }
+        standing = new Admitted(term, admission.get().index());
+        return OptionalLong.empty();
+    }
+
+    /** Whether entries or a snapshot from the leader of this term may reach Raft. */
+    boolean mayFollow(long term) {
+        return switch (standing) {
+            case Doubtful _ -> false;
+            case Admitted admitted -> term >= admitted.term();
+            case Chosen chosen -> term >= chosen.term();
+            case Trusted _ -> true;
+        };
+    }
+
+    /** Whether an append, already built, may leave. The lock orders this against a pledge, which reads the log. */
+    synchronized boolean mayLead(long term) {
+        return isTrusted() || (standing instanceof Chosen chosen && chosen.term() == term);
+    }
+
+    /** @param term the term that the copy would lead in */
+    synchronized Candidacy stand(long term) {
+        if (isTrusted()) {
+            return new Candidacy.Ask();
+        }
+        if (standing instanceof Chosen chosen && term <= chosen.term()) {
+            return term == chosen.term() ? new Candidacy.Granted() : new Candidacy.Advance(chosen.term() - 1);
+        }
+        return new Candidacy.Wait();
+    }
+
+    synchronized Report report() {
+        int rank = !log.voters().isEligible(self) ? 0 : preferred ? 2 : 1;
+        return new Report(Math.max(log.term(), pledgedTerm), log.last(), isTrusted(), isLeading(), rank);
+    }
+
+    private boolean isLeading() {
+        return log.leader().equals(Optional.of(self)) && mayLead(log.term());
+    }
+
+    /** Backs a copy whose log ends at {@code best} for a term that this one has neither seen nor pledged. */
+    synchronized Optional<Pledge> pledge(long term, Machine.Position best) {
+        Report report = report();
+        if (report.leading() || report.term() >= term || report.last().compareTo(best) > 0) {
+            return Optional.empty();
+        }
+        pledgedTerm = term;
+        long nonce = nonces.getAsLong();
+        standing = new Doubtful(nonce);
+        return Optional.of(new Pledge(nonce, report.last()));
+    }
+
+    /** Every copy has pledged. False if this one has moved on since it made its own pledge. */
+    synchronized boolean choose(long term, Pledge own) {
+        if (!standing.equals(new Doubtful(own.nonce()))) {
+            return false;
+        }
+        standing = new Chosen(term, own.last().index() + 1);
+        return true;
+    }
+}

@@ -1,0 +1,106 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+
+/**
+ * Passes a copy's incoming messages through its gate. They are handled one at a time, each to the end, so a pledge is
+ * never overtaken by an append that was let in before it.
+ */
+final class Inbox {
+    private final Wiring wiring;
+    private final Gate gate;
+    private final Executor serial;
+    private final Supplier<RatisRun> run;
+    private final AtomicInteger unfinished = new AtomicInteger();
+
+    Inbox(Wiring wiring, Executor serial, Supplier<RatisRun> run) {
+        this.wiring = wiring;
+        this.gate = wiring.gate();
+        this.serial = serial;
+        this.run = run;
+    }
+
+    CompletableFuture<Calls.AppendReply> append(Calls.Append append) {
+        return handle(() -> {
+            OptionalLong nonce = gate.admit(append.term(), append.admission());
+            if (nonce.isPresent()) {
+                return new Calls.AppendReply.Doubtful(nonce.getAsLong());
+            }
+            requireFollower(append.term());
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
+            return new Calls.AppendReply.Answered(
+                    run.get().server().appendEntries(request).toByteArray());
+        });
+    }
+
+    /** A slow disk must not look like a broken link. */
+    CompletableFuture<Calls.AppendReply> ping(Calls.Append ping) {
+        return unfinished.get() > 0 && gate.mayFollow(ping.term())
+                ? CompletableFuture.completedFuture(new Calls.AppendReply.Busy())
+                : append(ping);
+    }
+
+    CompletableFuture<byte[]> vote(Calls.Encoded request) {
+        return handle(() -> trusted()
+                .server()
+                .requestVote(RequestVoteRequestProto.parseFrom(request.message()))
+                .toByteArray());
+    }
+
+    CompletableFuture<byte[]> stand(Calls.Encoded request) {
+        return handle(() -> trusted()
+                .server()
+                .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request.message()))
+                .toByteArray());
+    }
+
+    CompletableFuture<Gate.Report> report() {
+        return handle(gate::report);
+    }
+
+    CompletableFuture<RollCall.Answer> pledge(RollCall.Claim claim) {
+        return handle(() -> new RollCall.Answer(gate.pledge(claim.term(), claim.last())));
+    }
+
+    void requireFollower(long term) {
+        if (!gate.mayFollow(term)) {
+            throw ErrorCode.UNAVAILABLE.error("this copy takes nothing from the leader of term ", term);
+        }
+    }
+
+    private RatisRun trusted() {
+        if (!gate.isTrusted()) {
+            throw ErrorCode.UNAVAILABLE.error("this copy is doubtful");
+        }
+        return run.get();
+    }
+
+    /** Runs a task in turn with the messages. Any error but a refusal fails the copy. */
+    <T> CompletableFuture<T> handle(Callable<T> task) {
+        unfinished.incrementAndGet();
+        return Futures.on(serial, () -> guarded(task)).whenComplete((_, _) -> unfinished.decrementAndGet());
+    }
+
+    private <T> T guarded(Callable<T> task) throws Exception {
+        var _ = run.get(); // Refuses if the copy has stopped.
+        try {
+            return task.call();
+        } catch (CutlineException | ServerNotReadyException refusal) {
+            throw refusal;
+        } catch (Exception e) {
+            wiring.fail().accept(e);
+            throw e;
+        }
+    }
+}

@@ -1,0 +1,192 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ratis's files for one copy. They are changed here only while Ratis is stopped. */
+final class LogFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+
+    private final Path root;
+    private final Path current;
+    private final Path voteFile;
+    private final Path configurationFile;
+    private List<Segment> synced = List.of();
+
+    LogFolder(Path root, UUID group) {
+        this.root = root;
+        current = root.resolve(group.toString()).resolve("current");
+        voteFile = current.resolve("raft-meta");
+        configurationFile = current.resolve("raft-meta.conf");
+    }
+
+    Path root() {
+        return root;
+    }
+
+    /** Where a snapshot is received. */
+    Path incoming() {
+        return root.resolve("incoming");
+    }
+
+    List<Segment> segments() throws IOException {
+        try (Stream<Path> files = Files.list(current)) {
+            return files.flatMap(file -> Segment.of(file).stream())
+                    .sorted(Comparator.comparingLong(Segment::start))
+                    .toList();
+        }
+    }
+
+    /** Ratis syncs what is in its files, but not their names. */
+    synchronized void syncNewSegments() throws IOException {
+        List<Segment> segments = segments();
+        if (!segments.equals(synced)) {
+            IOUtils.fsync(current, true);
+            synced = segments;
+        }
+    }
+
+    /** Checks every file, and leaves a log that Ratis can open and that carries on from the machine's durable state. */
+    void prepare(Machine.Position durable) throws IOException {
+        if (!Files.exists(voteFile)) {
+            format(durable);
+        }
+        configuration();
+        List<Machine.Position> entries = readLog();
+        if (!entries.isEmpty() && entries.getFirst().index() > durable.index() + 1) {
+            throw corrupt("the log begins at " + entries.getFirst() + ", but the state ends at " + durable, null);
+        }
+        if (!entries.isEmpty() && entries.getFirst().index() <= durable.index() && !entries.contains(durable)) {
+            // An installed snapshot has overtaken this log. Newest first, so that a crash here leaves the same case.
+            for (Segment segment : segments().reversed()) {
+                Files.delete(segment.file());
+            }
+            entries = List.of();
+        }
+        long lastTerm = entries.isEmpty() ? durable.term() : entries.getLast().term();
+        if (term() < lastTerm) {
+            writeTerm(lastTerm);
+        }
+        IOUtils.fsync(current, true);
+    }
+
+    private void format(Machine.Position durable) throws IOException {
+        Files.createDirectories(current);
+        if (durable.index() >= 0 || !segments().isEmpty()) {
+            throw corrupt("the file with the term and the vote is missing", null);
+        }
+        writeTerm(0);
+        for (Path folder :
+                List.of(current.getParent(), root, root.toAbsolutePath().getParent())) {
+            IOUtils.fsync(folder, true);
+        }
+    }
+
+    private List<Machine.Position> readLog() throws IOException {
+        List<Segment> segments = segments();
+        List<Machine.Position> entries = new ArrayList<>();
+        for (Segment segment : segments) {
+            if (!entries.isEmpty() && segment.start() != entries.getLast().index() + 1) {
+                throw corrupt("entries are missing before " + segment.file(), null);
+            }
+            Segment.Contents contents = segment.read();
+            boolean whole = !contents.damaged()
+                    && segment.end()
+                            .equals(OptionalLong.of(
+                                    segment.start() + contents.entries().size() - 1));
+            if (!whole && segment.equals(segments.getLast())) {
+                trimTail(segment, contents);
+            } else if (!whole) {
+                throw corrupt(segment.file() + " is damaged after " + contents.bytes() + " bytes", null);
+            }
+            entries.addAll(contents.entries());
+        }
+        return entries;
+    }
+
+    /**
+     * Unsynced pages reach the disk in any order, so a sound entry after a flaw does not show that the flaw was ever
+     * synced. Either way, cutting here only makes this an older disk, and every copy starts under that suspicion.
+     */
+    private static void trimTail(Segment segment, Segment.Contents contents) throws IOException {
+        if (contents.damaged()) {
+            LOG.warn("Dropping what follows byte {} of {}: it is torn or damaged", contents.bytes(), segment.file());
+        }
+        if (contents.entries().isEmpty()) {
+            Files.delete(segment.file());
+            return;
+        }
+        try (FileChannel file = FileChannel.open(segment.file(), StandardOpenOption.WRITE)) {
+            file.truncate(contents.bytes()).force(true);
+        }
+        Files.move(segment.file(), segment.nameWhileOpen(), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    private long term() throws IOException {
+        try (InputStream in = Files.newInputStream(voteFile)) {
+            Properties vote = new Properties();
+            vote.load(in);
+            if (!vote.containsKey("votedFor")) {
+                throw corrupt(voteFile + " names no vote", null);
+            }
+            return Long.parseLong(vote.getProperty("term"));
+        } catch (IllegalArgumentException e) {
+            throw corrupt(voteFile + " is damaged", e);
+        }
+    }
+
+    private void writeTerm(long term) throws IOException {
+        replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+    }
+
+    /** The last applied entry that names the voters. */
+    Optional<LogEntryProto> configuration() throws IOException {
+        try {
+            LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(configurationFile));
+            if (entry.getConfigurationEntry().getPeersCount() == 0) {
+                throw corrupt(configurationFile + " names no voters", null);
+            }
+            return Optional.of(entry);
+        } catch (NoSuchFileException e) {
+            return Optional.empty();
+        } catch (InvalidProtocolBufferException e) {
+            throw corrupt(configurationFile + " is damaged", e);
+        }
+    }
+
+    void writeConfiguration(LogEntryProto entry) throws IOException {
+        replace(configurationFile, entry.toByteArray());
+    }
+
+    private void replace(Path file, byte[] bytes) throws IOException {
+        Path next = file.resolveSibling(file.getFileName() + ".tmp");
+        Files.write(next, bytes);
+        IOUtils.fsync(next, false);
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        IOUtils.fsync(current, true);
+    }
+
+    private CorruptCopyException corrupt(String what, Throwable cause) {
+        return new CorruptCopyException("Raft log in " + root + ": " + what, cause);
+    }
+}

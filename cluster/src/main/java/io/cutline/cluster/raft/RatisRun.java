@@ -1,0 +1,215 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.LifeCycle;
+
+/** One Ratis server with one group in it, from its start to its stop. Its term and voters can still be read afterwards. */
+final class RatisRun implements AutoCloseable {
+    /** However slow a follower is, the log is held back for it by no more files than this. */
+    private static final int MAX_HELD_SEGMENTS = 256;
+
+    private final Wiring wiring;
+    private final Applier applier;
+    private final RatisLink link;
+    private final RaftServer server;
+    private final RaftServer.Division division;
+    private final RaftGroupId groupId;
+    private final ClientId client = ClientId.randomId();
+    private final AtomicLong callIds = new AtomicLong();
+
+    /**
+     * @param members the voters, unless the folder says
+     * @param appliedIndex how far an earlier run took the machine
+     */
+    RatisRun(Wiring wiring, List<String> members, long appliedIndex) throws IOException {
+        this.wiring = wiring;
+        Machine.Position durable = wiring.machine().durable();
+        wiring.folder().prepare(durable);
+        List<String> voters =
+                wiring.folder().configuration().map(RatisRun::namesIn).orElse(members);
+        String self = wiring.transport().self();
+        groupId = RaftGroupId.valueOf(wiring.group());
+        applier = new Applier(wiring, durable, appliedIndex);
+        link = new RatisLink(wiring);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(self))
+                .setGroup(RaftGroup.valueOf(groupId, peers(voters.contains(self) ? voters : List.of())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setStateMachine(applier)
+                .setProperties(
+                        RatisProperties.of(wiring.settings(), wiring.folder().root()))
+                .setParameters(link.asParameters())
+                .build();
+        division = server.getDivision(groupId);
+        try {
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw new IOException(
+                    "cannot start the Raft copy in " + wiring.folder().root(), e);
+        }
+    }
+
+    private static List<String> namesIn(LogEntryProto entry) {
+        return entry.getConfigurationEntry().getPeersList().stream()
+                .map(peer -> peer.getId().toStringUtf8())
+                .toList();
+    }
+
+    static List<RaftPeer> peers(List<String> nodes) {
+        return nodes.stream()
+                .map(node -> RaftPeer.newBuilder().setId(node).build())
+                .toList();
+    }
+
+    RaftServer server() {
+        return server;
+    }
+
+    long term() {
+        return division.getInfo().getCurrentTerm();
+    }
+
+    long appliedIndex() {
+        return applier.appliedIndex();
+    }
+
+    long commitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    Optional<String> leader() {
+        return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
+    }
+
+    /** Whether this copy leads in this term, and has applied all that came before it. */
+    boolean leads(long term) {
+        return term() == term
+                && division.getInfo().isLeader()
+                && division.getInfo().isLeaderReady()
+                && term() == term;
+    }
+
+    Voters voters() {
+        RaftConfiguration configuration = division.getRaftConf();
+        return new Voters(names(configuration.getCurrentPeers()), names(configuration.getPreviousPeers()));
+    }
+
+    private static List<String> names(Collection<RaftPeer> peers) {
+        return peers.stream().map(peer -> peer.getId().toString()).sorted().toList();
+    }
+
+    Machine.Position last() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        return last == null ? applier.durable() : new Machine.Position(last.getTerm(), last.getIndex());
+    }
+
+    /** Whether the log or the machine already has everything up to a committed position. */
+    boolean holds(Machine.Position position) {
+        return appliedIndex() >= position.index()
+                || division.getRaftLog().contains(TermIndex.valueOf(position.term(), position.index()));
+    }
+
+    /** Ratis closes itself after an error, and when it finds that it has been removed. */
+    boolean isAlive() {
+        return division.getInfo().isAlive() && division.getRaftLog().isOpened();
+    }
+
+    /** Ratis looks at this only when it has been idle for a while, which a leader under load never is. */
+    boolean leadsWithoutQuorum() {
+        List<String> inTouch = new ArrayList<>(List.of(wiring.transport().self()));
+        for (Replicator replicator : link.replicators()) {
+            if (replicator.isInTouch(wiring.settings().longestElectionTimeout())) {
+                inTouch.add(replicator.node());
+            }
+        }
+        return division.getInfo().isLeader() && !voters().isQuorum(inTouch);
+    }
+
+    /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares. */
+    void truncate() throws IOException {
+        applier.refreshDurable();
+        long durable = applier.durable().index();
+        long needed = link.replicators().stream()
+                .filter(replicator ->
+                        replicator.isInTouch(wiring.settings().electionTimeout().multipliedBy(5)))
+                .mapToLong(replicator -> replicator.getFollower().getNextIndex())
+                .min()
+                .orElse(Long.MAX_VALUE);
+        List<Long> ends = wiring.folder().segments().stream()
+                .map(segment -> segment.end().orElse(Long.MAX_VALUE))
+                .filter(end -> end < durable)
+                .toList();
+        int unneeded = (int) ends.stream().filter(end -> end < needed - 1).count();
+        int drop = Math.max(
+                Math.min(unneeded, ends.size() - wiring.settings().spareSegments()), ends.size() - MAX_HELD_SEGMENTS);
+        RaftLog log = division.getRaftLog();
+        if (drop > 0) {
+            log.purge(ends.get(drop - 1));
+        }
+    }
+
+    /** Calls the group directly: the server would pass the request to another thread and wait for it. */
+    CompletableFuture<RaftClientReply> append(Part part) throws IOException {
+        return ((RaftClientAsynchronousProtocol) division)
+                .submitClientRequestAsync(RaftClientRequest.newBuilder()
+                        .setClientId(client)
+                        .setServerId(server.getId())
+                        .setGroupId(groupId)
+                        .setCallId(callIds.incrementAndGet())
+                        .setMessage(part)
+                        .setType(RaftClientRequest.writeRequestType())
+                        .build());
+    }
+
+    CompletableFuture<RaftClientReply> setVoters(List<String> voters) throws IOException {
+        return server.setConfigurationAsync(
+                new SetConfigurationRequest(client, server.getId(), groupId, 0, peers(voters)));
+    }
+
+    /** @param heir empty to resign without naming one */
+    CompletableFuture<RaftClientReply> handOver(Optional<String> heir) throws IOException {
+        long timeoutMillis = wiring.settings().longestElectionTimeout().toMillis();
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                client,
+                server.getId(),
+                groupId,
+                0,
+                heir.map(RaftPeerId::valueOf).orElse(null),
+                timeoutMillis));
+    }
+
+    @Override
+    public void close() {
+        applier.halt();
+        IOUtils.closeWhileHandlingException(server);
+        // If Ratis was already closing itself, that call did not wait for it to let go of the files.
+        for (int i = 0; i < 1000 && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
+            LockSupport.parkNanos(10_000_000);
+        }
+    }
+}

@@ -1,0 +1,249 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's thread for one follower, with one append under way at a time. It stands in for Ratis's own, which cannot
+ * believe that a follower's log has shrunk, and tells a follower of a commit only with the next heartbeat.
+ */
+final class Replicator extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
+    private static final Duration APPEND_TIMEOUT = Duration.ofSeconds(5);
+    /** How long news of a commit waits for an entry to travel with. */
+    private static final long COMMIT_LINGER_MILLIS = 20;
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+    private static final Duration ADMISSION_PAUSE = Duration.ofMillis(20);
+
+    private final Wiring wiring;
+    private final SnapshotSender snapshots;
+    private final FollowerInfo follower;
+    private final String node;
+    private final long term;
+    private volatile long contactNanos = System.nanoTime();
+    private Machine.Position installed = Machine.Position.NONE;
+    private long toldCommit = -1;
+    private long stepBack = 1;
+
+    Replicator(
+            RaftServer.Division division,
+            LeaderState leader,
+            FollowerInfo follower,
+            Wiring wiring,
+            SnapshotSender snapshots) {
+        super(division, leader, follower);
+        this.wiring = wiring;
+        this.snapshots = snapshots;
+        this.follower = follower;
+        node = follower.getId().toString();
+        term = division.getInfo().getCurrentTerm();
+        // A new member may be filled from the log; Ratis would otherwise wait for a snapshot to have been tried.
+        follower.setAttemptedToInstallSnapshot();
+    }
+
+    String node() {
+        return node;
+    }
+
+    boolean isCurrent() {
+        return isRunning() && getServer().getInfo().getCurrentTerm() == term;
+    }
+
+    /** Whether the follower has lately answered as one who takes this leader's entries. */
+    boolean isInTouch(Duration within) {
+        return System.nanoTime() - contactNanos < within.toNanos();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        while (isCurrent()) {
+            try {
+                step();
+            } catch (IOException | RuntimeException e) {
+                LOG.debug("Replication to {} failed", node, e);
+                Thread.sleep(RETRY_PAUSE);
+            }
+            if (getLeaderState().isFollowerBootstrapping(follower)) {
+                // Makes Ratis look at the new member's progress, or at the lack of it.
+                getLeaderState().onFollowerSuccessAppendEntries(follower);
+            }
+        }
+    }
+
+    private void step() throws IOException, InterruptedException {
+        long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
+        boolean behind = next < getRaftLog().getNextIndex();
+        long waitMillis = behind ? 0 : millisUntilHeartbeat();
+        if (waitMillis > 0) {
+            getEventAwaitForSignal().await(waitMillis, TimeUnit.MILLISECONDS);
+            return;
+        }
+        Optional<TermIndex> previous = before(next);
+        if (next >= getRaftLog().getStartIndex() && (next == 0 || previous.isPresent())) {
+            // Entries go only to a follower that is known to be there, and to be at this place.
+            boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
+            exchange(next, previous, ready ? read(next) : List.of());
+        } else {
+            sendSnapshot();
+        }
+    }
+
+    private long millisUntilHeartbeat() {
+        boolean news = getRaftLog().getLastCommittedIndex() > toldCommit;
+        long pause = news ? COMMIT_LINGER_MILLIS : wiring.settings().heartbeat().toMillis();
+        return pause - follower.getLastRpcSendTime().elapsedTimeMs();
+    }
+
+    private Optional<TermIndex> before(long index) {
+        return index > 0 && installed.index() == index - 1
+                ? Optional.of(TermIndex.valueOf(installed.term(), installed.index()))
+                : Optional.ofNullable(getPrevious(index));
+    }
+
+    private List<LogEntryProto> read(long from) throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        try {
+            int bytes = 0;
+            for (LogEntryProto entry;
+                    bytes < RatisProperties.BATCH_BYTES
+                            && (entry = getRaftLog().get(from + entries.size())) != null; ) {
+                entries.add(entry);
+                bytes += entry.getSerializedSize();
+            }
+            return entries;
+        } catch (RaftLogIOException e) {
+            if (isCurrent() && from >= getRaftLog().getStartIndex()) {
+                wiring.fail().accept(e);
+            }
+            throw e;
+        }
+    }
+
+    private void exchange(long next, Optional<TermIndex> previous, List<LogEntryProto> entries)
+            throws IOException, InterruptedException {
+        long last = next - 1 + entries.size();
+        long commit = Math.min(getRaftLog().getLastCommittedIndex(), last);
+        switch (await(send(Calls.APPEND, previous, entries, commit, APPEND_TIMEOUT))) {
+            case Calls.AppendReply.Answered(byte[] message) -> {
+                toldCommit = commit;
+                handle(AppendEntriesReplyProto.parseFrom(message), next, last);
+            }
+            case Calls.AppendReply.Doubtful(long nonce) -> {
+                // Whatever it acknowledged may be gone. This is the only way to make Ratis forget it.
+                follower.setSnapshotIndex(-1);
+                follower.setNextIndex(getRaftLog().getNextIndex());
+                wiring.admissions().request(node, term, nonce);
+                Thread.sleep(ADMISSION_PAUSE);
+                toldCommit = -1;
+            }
+            case Calls.AppendReply.Busy _ -> Thread.sleep(RETRY_PAUSE);
+        }
+    }
+
+    private void handle(AppendEntriesReplyProto reply, long next, long last) throws InterruptedException {
+        switch (reply.getResult()) {
+            case SUCCESS -> {
+                stepBack = 1;
+                follower.updateNextIndex(last + 1);
+                if (follower.updateMatchIndex(last)) {
+                    getLeaderState().onFollowerSuccessAppendEntries(follower);
+                }
+            }
+            case INCONSISTENCY -> {
+                long earlier = Math.min(reply.getNextIndex(), next - stepBack);
+                follower.setNextIndex(Math.max(earlier, reply.getFollowerCommit() + 1));
+                stepBack = Math.min(2 * stepBack, Integer.MAX_VALUE);
+            }
+            default -> {
+                onFollowerTerm(reply.getTerm());
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    private void sendSnapshot() throws IOException, InterruptedException {
+        // Find out first that the follower is there, is admitted, and still needs one.
+        long end = getRaftLog().getNextIndex();
+        if (!isInTouch(wiring.settings().heartbeat()) || stepBack == 1) {
+            exchange(end, before(end), List.of());
+            return;
+        }
+        Future<Machine.Position> transfer = snapshots.send(node, term);
+        try {
+            installed = await(transfer);
+            follower.setSnapshotIndex(installed.index());
+        } finally {
+            transfer.cancel(false);
+            stepBack = 1;
+        }
+    }
+
+    /** Keeps the follower from standing, and this leader from resigning, while something slow is under way. */
+    private <T> T await(Future<T> future) throws IOException {
+        while (true) {
+            Optional<T> result = Futures.poll(future, wiring.settings().heartbeat());
+            if (result.isPresent()) {
+                return result.get();
+            }
+            send(Calls.PING, Optional.empty(), List.of(), -1, wiring.settings().electionTimeout());
+        }
+    }
+
+    private CompletableFuture<Calls.AppendReply> send(
+            Rpc<Calls.Append, Calls.AppendReply> rpc,
+            Optional<TermIndex> previous,
+            List<LogEntryProto> entries,
+            long commit,
+            Duration timeout) {
+        AppendEntriesRequestProto request =
+                getLeaderState().newAppendEntriesRequestProto(follower, entries, previous.orElse(null), 0).toBuilder()
+                        .setLeaderCommit(commit)
+                        .clearCommitInfos()
+                        .build();
+        if (!wiring.gate().mayLead(term) || !isCurrent()) {
+            throw ErrorCode.UNAVAILABLE.error("this copy may not lead in term ", term);
+        }
+        follower.updateLastRpcSendTime(entries.isEmpty());
+        Calls.Append append =
+                new Calls.Append(wiring.group(), term, wiring.admissions().of(node, term), request.toByteArray());
+        return wiring.transport().call(node, rpc, append, timeout).thenApply(reply -> {
+            if (!(reply instanceof Calls.AppendReply.Doubtful)) {
+                contactNanos = System.nanoTime();
+                follower.updateLastRpcResponseTime();
+            }
+            return reply;
+        });
+    }
+
+    /** Call ids serve Ratis's reads, which are not used. */
+    @Override
+    public long getCallId() {
+        return 0;
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return Comparator.naturalOrder();
+    }
+}

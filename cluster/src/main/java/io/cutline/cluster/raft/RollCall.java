@@ -1,0 +1,135 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Gets a group going when too few of its copies are trusted to elect a leader: when it is new, or after a power cut.
+ *
+ * <p>Any disk may have lost anything, so only all of them together tell what was committed. A copy without a leader
+ * asks every voter for a report. If its own log is the best, it asks each to pledge a term above all reported, and leads
+ * in that term once all have.
+ */
+final class RollCall {
+    public record Claim(UUID group, long term, Machine.Position last) {}
+
+    public record Answer(Optional<Gate.Pledge> pledge) {}
+
+    static final Rpc<UUID, Gate.Report> REPORT = Rpc.of("raft.report", Rpc.Lane.CONTROL, UUID.class, Gate.Report.class);
+    static final Rpc<Claim, Answer> PLEDGE = Rpc.of("raft.pledge", Rpc.Lane.CONTROL, Claim.class, Answer.class);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final long SHORTEST_PAUSE_MILLIS = 20;
+    private static final long LONGEST_PAUSE_MILLIS = 400;
+    /** Long enough for the chosen copy to take office, before it would call the roll again. */
+    private static final Duration INAUGURATION = Duration.ofSeconds(4);
+
+    private static final Comparator<Map.Entry<String, Gate.Report>> BY_MERIT =
+            Map.Entry.<String, Gate.Report>comparingByValue(
+                            Comparator.comparing(Gate.Report::last).thenComparingInt(Gate.Report::rank))
+                    .thenComparing(Map.Entry.comparingByKey());
+
+    private final UUID group;
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final LogView log;
+    private final Gate gate;
+    private final Admissions admissions;
+    private long pauseMillis = SHORTEST_PAUSE_MILLIS;
+    private volatile boolean stopped;
+
+    RollCall(UUID group, Transport transport, Scheduler scheduler, LogView log, Gate gate, Admissions admissions) {
+        this.group = group;
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.log = log;
+        this.gate = gate;
+        this.admissions = admissions;
+    }
+
+    void start() {
+        scheduler.execute(this::tick);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        Voters voters = log.voters();
+        boolean needed = log.leader().isEmpty() && voters.isEligible(transport.self());
+        CompletableFuture<Boolean> chosen = needed ? call(voters) : CompletableFuture.completedFuture(false);
+        chosen.exceptionally(_ -> false)
+                .thenAccept(won -> scheduler.schedule(won ? INAUGURATION : pause(), this::tick));
+    }
+
+    /** Short at first, because the copies of a new group open at about the same moment. */
+    private Duration pause() {
+        pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 6 / 5);
+        return Duration.ofMillis(pauseMillis);
+    }
+
+    private CompletableFuture<Boolean> call(Voters voters) {
+        return askAll(voters.all(), node -> transport.call(node, REPORT, group, TIMEOUT))
+                .thenCompose(reports -> shouldClaim(voters, reports)
+                        ? claim(voters, reports)
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private boolean shouldClaim(Voters voters, Map<String, Gate.Report> reports) {
+        List<String> trusted = voters.all().stream()
+                .filter(node -> reports.get(node).trusted())
+                .toList();
+        return !voters.isQuorum(trusted)
+                && reports.values().stream().noneMatch(Gate.Report::leading)
+                && Collections.max(reports.entrySet(), BY_MERIT).getKey().equals(transport.self());
+    }
+
+    /** Pledges first itself, which freezes the log that it claims with. */
+    private CompletableFuture<Boolean> claim(Voters voters, Map<String, Gate.Report> reports) {
+        String self = transport.self();
+        long term =
+                1 + reports.values().stream().mapToLong(Gate.Report::term).max().orElseThrow();
+        List<String> others =
+                voters.all().stream().filter(node -> !node.equals(self)).toList();
+        return pledge(self, new Claim(group, term, reports.get(self).last()))
+                .thenCompose(own -> askAll(others, node -> pledge(node, new Claim(group, term, own.last())))
+                        .thenApply(pledges -> log.voters().equals(voters) && take(term, own, pledges)));
+    }
+
+    private boolean take(long term, Gate.Pledge own, Map<String, Gate.Pledge> pledges) {
+        pledges.forEach((node, pledge) ->
+                admissions.grant(node, term, pledge.nonce(), own.last().index() + 1));
+        return gate.choose(term, own);
+    }
+
+    private CompletableFuture<Gate.Pledge> pledge(String node, Claim claim) {
+        return transport
+                .call(node, PLEDGE, claim, TIMEOUT)
+                .thenApply(answer -> answer.pledge().orElseThrow());
+    }
+
+    /** Fails unless every node answers. */
+    private static <R> CompletableFuture<Map<String, R>> askAll(
+            List<String> nodes, Function<String, CompletableFuture<R>> ask) {
+        Map<String, R> answers = Collections.synchronizedMap(new TreeMap<>());
+        return CompletableFuture.allOf(nodes.stream()
+                        .map(node -> ask.apply(node).thenAccept(answer -> answers.put(node, answer)))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers);
+    }
+}

@@ -1,0 +1,27 @@
+package io.cutline.cluster.raft;
+
+import java.time.Duration;
+
+/** Spaces out the snapshot bytes that a node sends and receives, so that recovery leaves room for queries. */
+final class Throttle {
+    private long bytesPerSecond = 100_000_000;
+    private long freeAtNanos = System.nanoTime();
+
+    synchronized void setRate(long bytesPerSecond) {
+        if (bytesPerSecond <= 0) {
+            throw new IllegalArgumentException("the rate must be positive, not " + bytesPerSecond);
+        }
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    void pass(int bytes) throws InterruptedException {
+        Thread.sleep(reserve(bytes));
+    }
+
+    private synchronized Duration reserve(int bytes) {
+        long now = System.nanoTime();
+        long waitNanos = Math.max(0, freeAtNanos - now);
+        freeAtNanos = now + waitNanos + bytes * 1_000_000_000L / bytesPerSecond;
+        return Duration.ofNanos(waitNanos);
+    }
+}

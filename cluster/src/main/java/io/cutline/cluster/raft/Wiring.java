@@ -1,0 +1,21 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.rpc.Transport;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * The parts of a copy that outlive one run of Ratis.
+ *
+ * @param fail fails the copy
+ */
+record Wiring(
+        UUID group,
+        Transport transport,
+        RaftSettings settings,
+        Throttle throttle,
+        LogFolder folder,
+        Machine machine,
+        Gate gate,
+        Admissions admissions,
+        Consumer<Throwable> fail) {}

@@ -1,0 +1,147 @@
+package io.cutline.cluster.raft;
+
+import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.TestGroup.Node;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Elections, entries, term checks and snapshots, on real Ratis. */
+class ReplicationTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aNewGroupIsLedByItsFirstMember() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "b", "a", "c")) {
+            Node leader = group.leader();
+            assertThat(leader.self()).isEqualTo("b");
+            assertThat(leader.copy.submit(leader.term(), new byte[0]).join()).isEqualTo(1);
+            assertThat(leader.copy.status().members()).containsExactly("a", "b", "c");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aLoneVoterLeadsAndReplaysItsLog() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.writeAndTruncate();
+            group.write(3, 10);
+            group.stop("a");
+            group.start("a");
+            group.assertWhole();
+            assertThat(group.leader()
+                            .copy
+                            .confirmLeadership(group.leader().term())
+                            .join())
+                    .isTrue();
+        }
+    }
+
+    @Test
+    void anEntryOfTwentyMegabytesArrivesWhole() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.write(1, 20 << 20);
+            group.write(1, Part.MAX_BYTES - 1);
+            group.write(1, Part.MAX_BYTES);
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void anEntryForAnotherTermOrToAFollowerIsRefused() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            Node leader = group.leader("a");
+            assertThatThrownBy(leader.copy.submit(leader.term() - 1, new byte[1])::join)
+                    .hasCauseInstanceOf(NotAppended.class);
+            assertThatThrownBy(group.node("b").copy.submit(leader.term(), new byte[1])::join)
+                    .hasCauseInstanceOf(NotAppended.class);
+            group.assertWhole();
+            assertThat(leader.machine.entries()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aLeaderThatIsCutOffCannotConfirmAndItsEntriesAreReplaced() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            Node old = group.leader();
+            long term = old.term();
+            assertThat(old.copy.confirmLeadership(term).join()).isTrue();
+            group.isolate(old.self());
+            List<CompletableFuture<Object>> lost = IntStream.range(0, 50)
+                    .mapToObj(_ -> old.copy.submit(term, new byte[1000]))
+                    .toList();
+            assertThat(old.copy.confirmLeadership(term).join()).isFalse();
+            eventually().until(() -> lost.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+            group.write(60, 10);
+            group.heal();
+            group.assertWhole();
+            assertThat(old.machine.entries()).allMatch(entry -> entry.length() < 1000);
+        }
+    }
+
+    @Test
+    void aBusyLeaderThatCanSendButNotHearResigns() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            Node deaf = group.leader("a");
+            long term = deaf.term();
+            group.cut("b", "a");
+            group.cut("c", "a");
+            AtomicInteger values = new AtomicInteger();
+            eventually().until(() -> {
+                deaf.copy.submit(term, ("v" + values.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
+                return group.currentLeader()
+                        .filter(leader -> !leader.equals(deaf))
+                        .isPresent();
+            });
+            group.heal();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aFollowerThatWasCutOffStartsNoTerm() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.leader("a");
+            group.assertWhole();
+            Node away = group.node("c");
+            long term = away.term();
+            group.isolate("c");
+            throughout().until(() -> away.term() == term);
+            group.heal();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aLaggingCopyInstallsASnapshotEvenIfTheQuorumNeedsIt() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.leader("a");
+            group.stop("c");
+            group.write(1, 3 << 20);
+            group.writeAndTruncate();
+            group.start("c");
+            group.assertWhole();
+            assertThat(group.node("c").machine.installs).hasValue(1);
+            eventually().until(() -> group.nodes().stream().allMatch(node -> node.machine.pins.get() == 0));
+            group.stop("b");
+            assertThat(group.leader("c").role()).isEqualTo(Role.LEADER);
+            group.assertWhole();
+        }
+    }
+}

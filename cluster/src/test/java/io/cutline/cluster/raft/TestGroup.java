@@ -1,0 +1,277 @@
+package io.cutline.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.awaitility.core.ConditionFactory;
+
+/** One group on real Ratis and real sockets in this JVM, with a record of what it has acknowledged. */
+final class TestGroup implements AutoCloseable {
+    static final RaftSettings SETTINGS = new RaftSettings(Duration.ofMillis(500), 16 << 10, 1);
+
+    private final UUID id = UUID.randomUUID();
+    private final Path root;
+    private final List<String> founders;
+    private final Map<String, Node> nodes = new ConcurrentHashMap<>();
+    private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+    private final List<String> acknowledged = new CopyOnWriteArrayList<>();
+    private final AtomicInteger attempts = new AtomicInteger();
+
+    final class Node implements Transport {
+        final NettyTransport network;
+        final ThreadScheduler scheduler;
+        final RatisHost host;
+        final List<Throwable> failures = new CopyOnWriteArrayList<>();
+        final Map<String, AtomicInteger> calls = new ConcurrentHashMap<>();
+        volatile ListMachine machine;
+        volatile RaftCopy copy;
+
+        Node(String name) throws IOException {
+            network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            scheduler = new ThreadScheduler(name);
+            host = new RatisHost(this, scheduler, SETTINGS);
+        }
+
+        @Override
+        public String self() {
+            return network.self();
+        }
+
+        /** A cut link loses requests one way and replies the other, in silence. */
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+            calls.computeIfAbsent(rpc.name(), _ -> new AtomicInteger()).incrementAndGet();
+            CompletableFuture<R> reply = new CompletableFuture<>();
+            if (!cutLinks.contains(List.of(self(), node))) {
+                network.call(node, rpc, request, timeout).whenComplete((value, failure) -> {
+                    if (failure != null) {
+                        reply.completeExceptionally(failure);
+                    } else if (!cutLinks.contains(List.of(node, self()))) {
+                        reply.complete(value);
+                    }
+                });
+            }
+            return reply.orTimeout(Math.min(timeout.toMillis(), 10_000), TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+            network.serve(rpc, handler);
+        }
+
+        RaftCopy.Role role() {
+            return copy.status().role();
+        }
+
+        long term() {
+            return copy.status().term();
+        }
+
+        void stop() {
+            network.close();
+            host.close();
+            scheduler.close();
+        }
+    }
+
+    TestGroup(Path root, String... founders) throws IOException {
+        this.root = root;
+        this.founders = List.of(founders);
+        start(founders);
+    }
+
+    static ConditionFactory eventually() {
+        return await().atMost(Duration.ofSeconds(60)).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(10));
+    }
+
+    /** For what must not happen: several election timeouts, and several roll calls. */
+    static ConditionFactory throughout() {
+        return eventually().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(20));
+    }
+
+    void start(String... names) throws IOException {
+        for (String name : names) {
+            start(name, founders);
+        }
+    }
+
+    void start(String name, List<String> members) throws IOException {
+        Node node = new Node(name);
+        try {
+            node.machine = new ListMachine(root.resolve(name).resolve("machine"));
+            node.copy =
+                    node.host.open(id, root.resolve(name).resolve("raft"), members, node.machine, node.failures::add);
+        } catch (IOException e) {
+            node.stop();
+            throw e;
+        }
+        nodes.put(name, node);
+        for (Node other : nodes.values()) {
+            other.network.learn(name, "127.0.0.1:" + node.network.port());
+            node.network.learn(other.self(), "127.0.0.1:" + other.network.port());
+        }
+    }
+
+    void stop(String... names) {
+        try (ExecutorService stoppers = Executors.newCachedThreadPool()) {
+            Stream.of(names).map(nodes::remove).forEach(node -> stoppers.execute(node::stop));
+        }
+    }
+
+    Node node(String name) {
+        return nodes.get(name);
+    }
+
+    Collection<Node> nodes() {
+        return nodes.values();
+    }
+
+    void cut(String from, String to) {
+        cutLinks.add(List.of(from, to));
+    }
+
+    void isolate(String name) {
+        for (String other : nodes.keySet()) {
+            if (!other.equals(name)) {
+                cut(name, other);
+                cut(other, name);
+            }
+        }
+    }
+
+    void heal() {
+        cutLinks.clear();
+    }
+
+    void wipe(String name) throws IOException {
+        IOUtils.rm(root.resolve(name));
+    }
+
+    void backUp(String name) throws IOException {
+        try (Stream<Path> files = Files.walk(root.resolve(name))) {
+            for (Path file : files.toList()) {
+                Files.copy(
+                        file,
+                        root.resolve(name + ".old").resolve(root.resolve(name).relativize(file)));
+            }
+        }
+    }
+
+    void restore(String name) throws IOException {
+        wipe(name);
+        Files.move(root.resolve(name + ".old"), root.resolve(name));
+    }
+
+    LogFolder log(String name) {
+        return new LogFolder(root.resolve(name).resolve("raft"), id);
+    }
+
+    Optional<Node> currentLeader() {
+        return nodes.values().stream()
+                .filter(node -> node.role() == RaftCopy.Role.LEADER)
+                .max(Comparator.comparingLong(Node::term));
+    }
+
+    Node leader() {
+        return eventually().until(this::currentLeader, Optional::isPresent).orElseThrow();
+    }
+
+    /** Hands the lead to this node. */
+    Node leader(String name) {
+        eventually().ignoreExceptions().until(() -> {
+            leader().copy.transferLeadership(name).join();
+            return leader().self().equals(name);
+        });
+        return node(name);
+    }
+
+    /** Tries once. Each attempt has a value of its own, so a value that is applied twice shows. */
+    boolean tryWrite(int bytes) {
+        String value = attempts.incrementAndGet() + "x".repeat(bytes);
+        Optional<Node> leader = currentLeader();
+        boolean written = leader.isPresent()
+                && leader.get()
+                        .copy
+                        .submit(leader.get().term(), value.getBytes(StandardCharsets.UTF_8))
+                        .orTimeout(5, TimeUnit.SECONDS)
+                        .handle((_, failure) -> failure == null)
+                        .join();
+        if (written) {
+            acknowledged.add(value);
+        }
+        return written;
+    }
+
+    void write(int count, int bytes) {
+        for (int i = 0; i < count; i++) {
+            if (!tryWrite(bytes)) {
+                eventually().until(() -> tryWrite(bytes));
+            }
+        }
+    }
+
+    /** Writes enough to fill several files, makes it durable, and waits until the start of each log has gone. */
+    void writeAndTruncate() throws IOException {
+        write(12, 8 << 10);
+        Map<String, Long> starts = new HashMap<>();
+        for (Node node : nodes.values()) {
+            eventually().until(() -> node.machine.entries().contains(acknowledged.getLast()));
+            starts.put(node.self(), node.machine.entries().size() - 6L);
+            node.machine.commit();
+        }
+        starts.forEach((name, start) ->
+                eventually().until(() -> log(name).segments().getFirst().start() > start));
+    }
+
+    /** Every running copy is trusted, and holds the same entries: all that were acknowledged, in order, none twice. */
+    void assertWhole() {
+        write(1, 0);
+        eventually()
+                .until(() -> nodes.values().stream()
+                        .allMatch(node -> node.role() != RaftCopy.Role.DOUBTFUL
+                                && node.machine.entries().contains(acknowledged.getLast())));
+        List<String> entries = leader().machine.entries();
+        assertThat(entries).doesNotHaveDuplicates().containsSubsequence(acknowledged);
+        for (Node node : nodes.values()) {
+            assertThat(node.machine.entries()).isEqualTo(entries);
+            assertThat(node.failures).isEmpty();
+        }
+    }
+
+    void forgetAcknowledged() {
+        acknowledged.clear();
+    }
+
+    @Override
+    public void close() {
+        stop(nodes.keySet().toArray(String[]::new));
+    }
+}
