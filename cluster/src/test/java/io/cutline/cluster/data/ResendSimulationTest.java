@@ -153,7 +153,7 @@ class ResendSimulationTest {
             int chosen = sim.random().nextInt(3);
             String name = MEMBERS.get(chosen);
             SimNode node = sim.node(name).orElseThrow();
-            switch (sim.random().nextInt(restarts ? 8 : 6)) {
+            switch (sim.random().nextInt(restarts ? 9 : 6)) {
                 case 0, 1 ->
                     log.elect(name, MEMBERS.get((chosen + 1 + sim.random().nextInt(2)) % 3));
                 case 2 -> {
@@ -163,7 +163,9 @@ class ResendSimulationTest {
                 case 3 -> sim.network().block(name, "client");
                 case 4 -> sim.network().delayMessages(0.3, Duration.ofMillis(100));
                 case 5 -> sim.network().heal();
-                case 6 -> unchecked(() -> machines.get(name).checkpoint(() -> sim.run(Duration.ofMillis(10))));
+                case 6 -> unchecked(() -> machines.get(name).checkpoint(() -> {}));
+                // A checkpoint cut short leaves a shard ahead of it.
+                case 7 -> shards.get(name).commit();
                 default -> start(name);
             }
         }
