@@ -1,30 +1,115 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.scan.ColumnScanner;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.NoLockFactory;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOUtils;
 
 /** A node's shards, each a Lucene index behind an in-memory tail. */
 public final class LuceneShardStore implements ShardStore {
+    private final Workshop workshop;
+    private final IOFunction<Path, Directory> disk;
+    private final Background background;
+    private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
+    private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
+
     /** A store with its own threads, and budgets that are shares of the heap. */
-    public LuceneShardStore(LongSupplier nanoTime) {}
+    public LuceneShardStore(LongSupplier nanoTime) {
+        this(
+                Limits.forHeap(Runtime.getRuntime().maxMemory()),
+                nanoTime,
+                new BackgroundThreads(),
+                LuceneShardStore::map);
+    }
+
+    LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
+        this.workshop = new Workshop(
+                limits, new ColumnCache(limits.columnBytes()), new TailMemory(limits), nanoTime, background);
+        this.disk = disk;
+        this.background = background;
+        background.everySecond(this::tick);
+    }
+
+    /** No lock file: the node locks its whole data folder. */
+    static Directory map(Path folder) throws IOException {
+        return new MMapDirectory(folder, NoLockFactory.INSTANCE);
+    }
 
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
-        throw new UnsupportedOperationException();
+        ShardFiles files = new ShardFiles(disk.apply(folder));
+        Closeable opened = files;
+        try {
+            SegmentWriter writer = new SegmentWriter(files, settings, workshop.cache());
+            opened = writer;
+            LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
+            register(shard);
+            return shard;
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(opened);
+            throw e;
+        }
     }
 
     @Override
     public Scanner scanner(UUID index, ScanSpec spec) {
-        throw new UnsupportedOperationException();
+        int cap = maxTermsCounts.getOrDefault(index, Integer.MAX_VALUE);
+        for (ScanSpec.Terms terms : spec.terms()) {
+            if (terms.values().size() > cap) {
+                throw ErrorCode.TOO_MANY_TERMS.error(
+                        "a filter has ", terms.values().size(), " terms, and the index's max_terms_count is ", cap);
+            }
+        }
+        return new ColumnScanner(spec, column -> workshop.cache().field(index, column));
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        shards.forEach(LuceneShard::close);
+        background.close();
+    }
+
+    /** What column arrays, postings and dictionaries take now. */
+    public long cachedBytes() {
+        return workshop.cache().bytes();
+    }
+
+    private synchronized void register(LuceneShard shard) {
+        shards.add(shard);
+        maxTermsCounts.put(shard.settings().index(), shard.settings().maxTermsCount());
+    }
+
+    private synchronized void forgetClosed() {
+        if (shards.removeIf(LuceneShard::isClosed)) {
+            maxTermsCounts
+                    .keySet()
+                    .retainAll(shards.stream()
+                            .map(shard -> shard.settings().index())
+                            .collect(Collectors.toSet()));
+        }
+    }
+
+    private void tick() {
+        forgetClosed();
+        shards.forEach(LuceneShard::tick);
+        workshop.cache().advance();
+    }
 }

@@ -1,0 +1,128 @@
+package io.cutline.shard.column;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** The codes and postings of one field in one tail or segment. Any thread may ask, and the first to ask builds. */
+public final class CachedColumn {
+    private final ColumnCache cache;
+    private final SharedField field;
+    private final ColumnSource source;
+    private volatile Codes codes;
+    private volatile Postings postings;
+    /** The dictionary with which the source last declined to give codes. */
+    private volatile Dictionary declined;
+
+    private volatile long usedAtTick;
+    private Codes.Builder codesBuilder;
+    private Postings.Builder postingsBuilder;
+    private long chargedBytes;
+    private boolean released;
+
+    public CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
+        this.cache = cache;
+        this.field = field;
+        this.source = source;
+    }
+
+    /** Codes for at least the first {@code rows} rows, or null if this text has none. */
+    public Codes codes(int rows) {
+        touch();
+        Codes known = codes;
+        if (known == null || known.size() < rows) {
+            known = isDeclined() ? null : buildCodes();
+            cache.trim();
+        }
+        return known;
+    }
+
+    /** Postings for at least the first {@code rows} rows, or null if this text has no codes. */
+    public Postings postings(int rows) {
+        touch();
+        Postings known = postings;
+        if (known == null || known.rows() < rows) {
+            field.wantPostings();
+            known = isDeclined() ? null : buildPostings();
+            cache.trim();
+        }
+        return known;
+    }
+
+    /** The source has left the shard. Readers that still hold it keep the arrays, outside the budget. */
+    public synchronized void release() {
+        released = true;
+        charge();
+    }
+
+    private void touch() {
+        if (usedAtTick != cache.tick()) {
+            usedAtTick = cache.tick();
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private boolean isDeclined() {
+        return declined != null && declined == field.dictionary();
+    }
+
+    private synchronized Codes buildCodes() {
+        boolean sealed = source.isSealed();
+        int rows = source.rows();
+        if (codes != null && codes.size() == rows) {
+            return codes;
+        }
+        Codes.Builder builder = codesBuilder != null ? codesBuilder : new Codes.Builder(rows, field.dictionary());
+        try {
+            if (!source.load(field.column(), rows, builder)) {
+                declined = builder.dictionary();
+                evict();
+                return null;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        codesBuilder = sealed ? null : builder;
+        codes = builder.build();
+        charge();
+        return codes;
+    }
+
+    private synchronized Postings buildPostings() {
+        Codes column = buildCodes();
+        if (column != null && (postings == null || postings.rows() < column.size())) {
+            Postings.Builder builder =
+                    postingsBuilder != null ? postingsBuilder : new Postings.Builder(column.dictionary());
+            postingsBuilder = codesBuilder == null ? null : builder;
+            postings = builder.catchUp(column);
+            charge();
+        }
+        return postings;
+    }
+
+    synchronized void evict() {
+        codes = null;
+        postings = null;
+        codesBuilder = null;
+        postingsBuilder = null;
+        charge();
+    }
+
+    private void charge() {
+        long bytes = released || codes == null ? 0 : codes.bytes() + (postings == null ? 0 : postings.bytes());
+        cache.recharge(this, chargedBytes, bytes);
+        chargedBytes = bytes;
+    }
+
+    SharedField field() {
+        return field;
+    }
+
+    long usedAtTick() {
+        return usedAtTick;
+    }
+
+    int cachedRows() {
+        Codes known = codes;
+        return known == null ? 0 : known.size();
+    }
+}

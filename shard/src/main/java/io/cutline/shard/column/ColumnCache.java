@@ -1,0 +1,118 @@
+package io.cutline.shard.column;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Collectors;
+
+/** Keeps a node's column arrays, postings and dictionaries within one budget. Its time is counted in ticks of about a second. */
+public final class ColumnCache {
+    private static final int TICKS_BETWEEN_SWEEPS = 60;
+    private static final int TICKS_UNTIL_IDLE = 3600;
+    private static final int SMALL_DICTIONARY = 1024;
+
+    private final long budgetBytes;
+    private final long dictionaryBudgetBytes;
+    private final AtomicLong dictionaryRoomBytes;
+    private final AtomicLong columnBytes = new AtomicLong();
+    private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
+    private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
+    private final ReentrantLock trimming = new ReentrantLock();
+    private final AtomicLong tick = new AtomicLong();
+
+    private record FieldName(UUID index, Column column) {}
+
+    public ColumnCache(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        this.dictionaryBudgetBytes = budgetBytes / 3 * 2;
+        this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
+    }
+
+    /** Asks for a column. From now on new segments of the index build it before they are served. */
+    public SharedField field(UUID index, Column column) {
+        SharedField field = fields.computeIfAbsent(
+                new FieldName(index, column),
+                _ -> new SharedField(column, column.type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null));
+        field.askedAt(tick());
+        return field;
+    }
+
+    public List<SharedField> askedFields(UUID index) {
+        return fields.entrySet().stream()
+                .filter(entry -> entry.getKey().index().equals(index))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    public long bytes() {
+        return columnBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
+    }
+
+    /** Lets a second pass. */
+    public void advance() {
+        if (tick.incrementAndGet() % TICKS_BETWEEN_SWEEPS == 0) {
+            sweep();
+        }
+    }
+
+    long tick() {
+        return tick.get();
+    }
+
+    void recharge(CachedColumn column, long oldBytes, long newBytes) {
+        columnBytes.addAndGet(newBytes - oldBytes);
+        if (newBytes == 0) {
+            columns.remove(column);
+        } else if (oldBytes == 0) {
+            columns.add(column);
+        }
+    }
+
+    /** Evicts the columns unused for longest. Ties fall at random, so a scan that doesn't fit still finds most of its own. */
+    void trim() {
+        if (bytes() <= budgetBytes || !trimming.tryLock()) {
+            return;
+        }
+        try {
+            record Use(CachedColumn column, long tick) {}
+            Iterator<Use> oldestFirst = columns.stream()
+                    .map(column -> new Use(column, column.usedAtTick()))
+                    .sorted(Comparator.comparingLong(Use::tick))
+                    .iterator();
+            while (bytes() > budgetBytes - budgetBytes / 16 && oldestFirst.hasNext()) {
+                oldestFirst.next().column().evict();
+            }
+        } finally {
+            trimming.unlock();
+        }
+    }
+
+    /** Forgets idle fields, and starts a dictionary afresh when most of it can no longer be in any cached row. */
+    private void sweep() {
+        Map<SharedField, List<CachedColumn>> byField =
+                columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
+        fields.forEach((name, field) -> {
+            List<CachedColumn> cached = byField.getOrDefault(field, List.of());
+            long rows = cached.stream().mapToLong(CachedColumn::cachedRows).sum();
+            Dictionary dictionary = field.dictionary();
+            if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
+                fields.remove(name);
+                if (dictionary != null) {
+                    dictionary.retire();
+                }
+                cached.forEach(CachedColumn::evict);
+            } else if (dictionary != null && dictionary.size() > 2 * rows + SMALL_DICTIONARY) {
+                field.replaceDictionary(new Dictionary(dictionaryRoomBytes));
+                cached.forEach(CachedColumn::evict);
+            }
+        });
+    }
+}

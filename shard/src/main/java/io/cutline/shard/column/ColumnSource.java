@@ -1,0 +1,18 @@
+package io.cutline.shard.column;
+
+import io.cutline.core.data.Column;
+import java.io.IOException;
+
+/** Rows that a column can be built from. They never change, but more may follow until it is sealed. */
+public interface ColumnSource {
+    int rows();
+
+    boolean isSealed();
+
+    /**
+     * Appends the rows that the builder lacks, up to {@code rows}.
+     *
+     * @return false if the column is text that gets no codes: it is not a keyword, or its dictionary is full
+     */
+    boolean load(Column column, int rows, Codes.Builder into) throws IOException;
+}

@@ -1,0 +1,163 @@
+package io.cutline.shard.column;
+
+import java.util.Arrays;
+
+/**
+ * The rows of each distinct code in a column, as chains that run forwards.
+ *
+ * <p>A builder may go on appending to the shared arrays. It only fills free slots and ends of chains, with keys and rows
+ * beyond those known here, so a reader that ignores those needs no lock.
+ */
+public final class Postings {
+    /** What one look-up in the table costs, in keys tested by walking them all. */
+    private static final int LOOK_UP_COST = 12;
+
+    private final int rows;
+    private final Codes keys;
+    private final int[] table;
+    private final int[] firstRows;
+    private final int[] lengths;
+    private final int[] nextRows;
+
+    private Postings(Builder built) {
+        rows = built.rows;
+        keys = built.keys.build();
+        table = built.table;
+        firstRows = built.firstRows;
+        lengths = built.lengths;
+        nextRows = built.nextRows;
+    }
+
+    /** The chains of some keys. {@code length} may count rows appended since. */
+    public record Chains(int[] keys, int count, long length) {}
+
+    public int rows() {
+        return rows;
+    }
+
+    public Dictionary dictionary() {
+        return keys.dictionary();
+    }
+
+    /** What finding this many codes costs at most, in rows of a column scan. */
+    public static long lookUpCost(int codes) {
+        return (long) LOOK_UP_COST * codes;
+    }
+
+    public long findCost(int codes) {
+        return Math.min(lookUpCost(codes), keys.size());
+    }
+
+    /** Looks up each wanted code, or tests each distinct one, whichever is less work. */
+    public Chains find(CodeSet wanted) {
+        int[] found = new int[Math.min(wanted.size(), keys.size()) + 1];
+        int count = 0;
+        if (lookUpCost(wanted.size()) < keys.size()) {
+            for (int i = 0; i < wanted.size(); i++) {
+                found[count] = placeOf(wanted.get(i));
+                count += found[count] < 0 ? 0 : 1;
+            }
+        } else {
+            count = wanted.select(keys, 0, keys.size(), found);
+        }
+        long length = 0;
+        for (int i = 0; i < count; i++) {
+            length += lengths[found[i]];
+        }
+        return new Chains(found, count, length);
+    }
+
+    /** Adds the chains' rows that lie from {@code from} up to {@code to}. */
+    public void collect(Chains chains, int from, int to, RowSet into) {
+        int end = Math.min(to, rows);
+        for (int i = 0; i < chains.count(); i++) {
+            int row = firstRows[chains.keys()[i]];
+            while (row < end) {
+                if (row >= from) {
+                    into.add(row);
+                }
+                int next = nextRows[row];
+                row = next == 0 ? end : next;
+            }
+        }
+    }
+
+    private int placeOf(long code) {
+        for (int slot = Hashing.slot(code, table.length); ; slot = (slot + 1) & (table.length - 1)) {
+            int place = table[slot] - 1;
+            if (place < 0 || place >= keys.size()) {
+                return -1;
+            }
+            if (keys.get(place) == code) {
+                return place;
+            }
+        }
+    }
+
+    long bytes() {
+        return keys.bytes() + 4L * (table.length + firstRows.length + lengths.length + nextRows.length);
+    }
+
+    /** Follows a column as it grows, for one thread at a time. */
+    static final class Builder {
+        private final Codes.Builder keys;
+        private int rows;
+        private int[] table = new int[16];
+        private int[] firstRows = {};
+        private int[] lastRows = {};
+        private int[] lengths = {};
+        private int[] nextRows = {};
+
+        Builder(Dictionary dictionary) {
+            keys = new Codes.Builder(16, dictionary);
+        }
+
+        Postings catchUp(Codes column) {
+            if (nextRows.length < column.size()) {
+                nextRows = Arrays.copyOf(nextRows, Math.max(column.size(), rows + rows / 2));
+            }
+            for (; rows < column.size(); rows++) {
+                if (!column.isNull(rows)) {
+                    append(column.get(rows), rows);
+                }
+            }
+            return new Postings(this);
+        }
+
+        private void append(long code, int row) {
+            for (int slot = Hashing.slot(code, table.length);
+                    table[slot] != 0;
+                    slot = (slot + 1) & (table.length - 1)) {
+                int place = table[slot] - 1;
+                if (keys.get(place) == code) {
+                    nextRows[lastRows[place]] = row;
+                    lastRows[place] = row;
+                    lengths[place]++;
+                    return;
+                }
+            }
+            startChain(code, row);
+        }
+
+        private void startChain(long code, int row) {
+            int place = keys.size();
+            if (place == firstRows.length) {
+                int capacity = place + place / 2 + 16;
+                firstRows = Arrays.copyOf(firstRows, capacity);
+                lastRows = Arrays.copyOf(lastRows, capacity);
+                lengths = Arrays.copyOf(lengths, capacity);
+            }
+            if (Hashing.isCrowded(table, place + 1)) {
+                table = new int[2 * table.length];
+                for (int known = 0; known < place; known++) {
+                    Hashing.insert(table, keys.get(known), known);
+                }
+            }
+            keys.add(code);
+            firstRows[place] = row;
+            lastRows[place] = row;
+            lengths[place] = 1;
+            Hashing.insert(table, code, place);
+        }
+    }
+}

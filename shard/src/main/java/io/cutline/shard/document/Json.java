@@ -1,0 +1,71 @@
+package io.cutline.shard.document;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.UnicodeUtil;
+
+/** Strict reading of one JSON object in UTF-8. */
+final class Json {
+    private static final int MAX_DEPTH = 100;
+
+    // The table of canonical names refuses collisions by a random seed, so copies could disagree.
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNestingDepth(MAX_DEPTH).build())
+            .build();
+
+    private Json() {}
+
+    /** Runs {@code body} from the object's opening brace to its closing one, and refuses anything else in the source. */
+    static <T> T readObject(byte[] source, IOFunction<JsonParser, T> body) {
+        try (JsonParser json = FACTORY.createParser(decode(source))) {
+            if (json.nextToken() != JsonToken.START_OBJECT) {
+                throw ErrorCode.BAD_DOCUMENT.error("a document must be a JSON object");
+            }
+            T result = body.apply(json);
+            if (json.nextToken() != null) {
+                throw ErrorCode.BAD_DOCUMENT.error("unexpected text after the document");
+            }
+            return result;
+        } catch (JsonProcessingException e) {
+            throw ErrorCode.BAD_DOCUMENT.error("malformed JSON: ", e.getOriginalMessage());
+        } catch (IOException e) {
+            throw ErrorCode.BAD_DOCUMENT.error("malformed JSON: ", e.getMessage());
+        }
+    }
+
+    /** The current name or string. An escape can spell half a surrogate pair, which UTF-8 cannot hold. */
+    static String text(JsonParser json) throws IOException {
+        String text = json.getText();
+        if (!UnicodeUtil.validUTF16String(text)) {
+            throw ErrorCode.BAD_DOCUMENT.error("a string holds an unpaired surrogate");
+        }
+        return text;
+    }
+
+    private static String decode(byte[] source) {
+        String text = new String(source, StandardCharsets.UTF_8);
+        // The fast decoder hides damage behind this character, which may also have been sent on purpose.
+        if (text.indexOf(0xFFFD) >= 0) {
+            try {
+                StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(source));
+            } catch (CharacterCodingException _) {
+                throw ErrorCode.BAD_DOCUMENT.error("the document is not valid UTF-8");
+            }
+        }
+        return text;
+    }
+}

@@ -1,0 +1,47 @@
+package io.cutline.shard.part;
+
+import io.cutline.shard.ShardReader;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A shard's parts at some moment, read as of a number that they had reached. */
+public final class PartsReader implements ShardReader {
+    private final int shard;
+    private final long seqNo;
+    private final List<Part> parts;
+    private final Runnable release;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    /** @param release lets go of the segments' files */
+    public PartsReader(int shard, long seqNo, List<Part> parts, Runnable release) {
+        this.shard = shard;
+        this.seqNo = seqNo;
+        this.parts = parts;
+        this.release = release;
+    }
+
+    /** Oldest first. */
+    public List<Part> parts() {
+        if (closed.get()) {
+            throw new IllegalStateException("the reader of shard %d at %d is closed".formatted(shard, seqNo));
+        }
+        return parts;
+    }
+
+    @Override
+    public int shard() {
+        return shard;
+    }
+
+    @Override
+    public long seqNo() {
+        return seqNo;
+    }
+
+    @Override
+    public void close() {
+        if (closed.compareAndSet(false, true)) {
+            release.run();
+        }
+    }
+}

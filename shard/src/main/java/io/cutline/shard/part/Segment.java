@@ -1,0 +1,218 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.shard.Version;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.RowSet;
+import java.io.IOException;
+import java.util.Set;
+import org.apache.lucene.index.BinaryDocValues;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.DocValuesType;
+import org.apache.lucene.index.FieldInfo;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SortedDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
+
+/** One Lucene segment, laid out as {@link SegmentLayout} says. A row's number is its Lucene document number. */
+public final class Segment extends Part {
+    /** What seeking one term costs, in terms read in order. */
+    private static final int SEEK_COST = 8;
+
+    private final SegmentReader reader;
+    private final int rows;
+    private final Codes seqNos;
+    private final TermsEnum ids;
+    private PostingsEnum idPostings;
+
+    public Segment(ColumnCache cache, int shard, SegmentReader reader) throws IOException {
+        super(cache, shard);
+        this.reader = reader;
+        this.rows = Math.min(
+                reader.maxDoc(),
+                DocValues.getNumeric(reader, SegmentLayout.DELETED_AT).nextDoc());
+        this.ids = reader.terms(SegmentLayout.ID).iterator();
+        Codes.Builder numbers = new Codes.Builder(rows, null);
+        loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
+        this.seqNos = numbers.build();
+    }
+
+    public String name() {
+        return reader.getSegmentName();
+    }
+
+    /** Rows and tombstones. */
+    public int entries() {
+        return reader.maxDoc();
+    }
+
+    /** The entries to keep once no reader can be below {@code floorSeqNo} and tombstones up to a time have expired. */
+    public FixedBitSet needed(long floorSeqNo, long expiredThroughMillis) throws IOException {
+        FixedBitSet needed = new FixedBitSet(entries());
+        needed.set(0, entries());
+        supersessions().forEachThrough(floorSeqNo, (row, _) -> needed.clear(row));
+        NumericDocValues deletedAt = DocValues.getNumeric(reader, SegmentLayout.DELETED_AT);
+        while (deletedAt.nextDoc() != DocIdSetIterator.NO_MORE_DOCS && deletedAt.longValue() <= expiredThroughMillis) {
+            needed.clear(deletedAt.docID());
+        }
+        return needed;
+    }
+
+    @Override
+    public int rows() {
+        return rows;
+    }
+
+    @Override
+    public boolean isSealed() {
+        return true;
+    }
+
+    @Override
+    public long seqNo(int row) {
+        return seqNos.get(row);
+    }
+
+    @Override
+    public int rowsThrough(long seqNo) {
+        return seqNos.countThrough(seqNo);
+    }
+
+    @Override
+    public Newest newest(String id) throws IOException {
+        if (!ids.seekExact(new BytesRef(id))) {
+            return null;
+        }
+        idPostings = ids.postings(idPostings, PostingsEnum.NONE);
+        int row = -1;
+        int tombstone = -1;
+        for (int doc = idPostings.nextDoc(); doc != DocIdSetIterator.NO_MORE_DOCS; doc = idPostings.nextDoc()) {
+            if (doc < rows) {
+                row = doc;
+            } else {
+                tombstone = doc;
+            }
+        }
+        long deletedBy = tombstone < 0 ? -1 : number(SegmentLayout.SEQ_NO, tombstone);
+        if (row >= 0 && seqNo(row) > deletedBy) {
+            return new Newest.Row(version(seqNo(row), row), this, row);
+        }
+        return new Newest.Tombstone(version(deletedBy, tombstone), id, number(SegmentLayout.DELETED_AT, tombstone));
+    }
+
+    @Override
+    public byte[] source(int row) throws IOException {
+        BinaryDocValues sources = reader.getBinaryDocValues(SegmentLayout.SOURCE);
+        sources.advanceExact(row);
+        return BytesRef.deepCopyOf(sources.binaryValue()).bytes;
+    }
+
+    @Override
+    public void readText(String column, int[] picked, int count, Object[] into, int offset) throws IOException {
+        String name = SegmentLayout.nameOf(column);
+        if (hasTerms(column)) {
+            BinaryDocValues values = reader.getBinaryDocValues(name);
+            for (int i = 0; i < count; i++) {
+                into[offset + i] =
+                        values.advanceExact(picked[i]) ? values.binaryValue().utf8ToString() : null;
+            }
+        } else {
+            SortedDocValues values = DocValues.getSorted(reader, name);
+            for (int i = 0; i < count; i++) {
+                into[offset + i] = values.advanceExact(picked[i])
+                        ? values.lookupOrd(values.ordValue()).utf8ToString()
+                        : null;
+            }
+        }
+    }
+
+    @Override
+    public boolean hasTerms(String column) {
+        FieldInfo field = reader.getFieldInfos().fieldInfo(SegmentLayout.nameOf(column));
+        return field != null && field.getDocValuesType() == DocValuesType.BINARY;
+    }
+
+    @Override
+    public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) throws IOException {
+        Terms terms = Terms.getTerms(reader, SegmentLayout.nameOf(column));
+        TermsEnum term = terms.iterator();
+        if ((long) SEEK_COST * wanted.size() < terms.size()) {
+            for (String text : wanted) {
+                if (term.seekExact(new BytesRef(text))) {
+                    collect(term, from, to, into);
+                }
+            }
+        } else {
+            while (term.next() != null) {
+                if (wanted.contains(term.term().utf8ToString())) {
+                    collect(term, from, to, into);
+                }
+            }
+        }
+    }
+
+    private static void collect(TermsEnum term, int from, int to, RowSet into) throws IOException {
+        PostingsEnum postings = term.postings(null, PostingsEnum.NONE);
+        for (int row = postings.advance(from); row < to; row = postings.nextDoc()) {
+            into.add(row);
+        }
+    }
+
+    @Override
+    boolean loadField(Column column, int size, Codes.Builder into) throws IOException {
+        String name = SegmentLayout.nameOf(column.name());
+        if (column.type() == Type.TEXT) {
+            return loadKeywords(DocValues.getSorted(reader, name), into);
+        }
+        loadNumbers(DocValues.getNumeric(reader, name), into);
+        return true;
+    }
+
+    private void loadNumbers(NumericDocValues values, Codes.Builder into) throws IOException {
+        for (int row = 0; row < rows; row++) {
+            if (values.advanceExact(row)) {
+                into.add(values.longValue());
+            } else {
+                into.addNull();
+            }
+        }
+    }
+
+    private boolean loadKeywords(SortedDocValues values, Codes.Builder into) throws IOException {
+        int[] codes = new int[values.getValueCount()];
+        TermsEnum term = values.termsEnum();
+        for (int ordinal = 0; ordinal < codes.length; ordinal++) {
+            codes[ordinal] = into.dictionary().intern(term.next().utf8ToString());
+            if (codes[ordinal] == Dictionary.NONE) {
+                return false;
+            }
+        }
+        for (int row = 0; row < rows; row++) {
+            if (values.advanceExact(row)) {
+                into.add(codes[values.ordValue()]);
+            } else {
+                into.addNull();
+            }
+        }
+        return true;
+    }
+
+    private Version version(long seqNo, int doc) throws IOException {
+        return new Version(seqNo, number(SegmentLayout.TERM, doc), number(SegmentLayout.VERSION, doc));
+    }
+
+    private long number(String field, int doc) throws IOException {
+        NumericDocValues values = reader.getNumericDocValues(field);
+        values.advanceExact(doc);
+        return values.longValue();
+    }
+}

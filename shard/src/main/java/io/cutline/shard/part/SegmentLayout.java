@@ -1,0 +1,97 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Version;
+import io.cutline.shard.column.Coding;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.document.BinaryDocValuesField;
+import org.apache.lucene.document.Field;
+import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.SortedDocValuesField;
+import org.apache.lucene.document.StringField;
+import org.apache.lucene.index.IndexOptions;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * How documents and tombstones lie in Lucene. Everything is a doc value, the source too, so that reading one document
+ * decompresses no others. Only ids and the words of text are inverted.
+ */
+public final class SegmentLayout {
+    static final String ID = Column.ID.name();
+    static final String SEQ_NO = Column.SEQ_NO.name();
+    static final String TERM = "_primary_term";
+    static final String VERSION = "_version";
+    static final String SOURCE = "_source";
+    static final String DELETED_AT = "_deleted_at";
+
+    /** Rows, which lack a time of deletion, come first and in sequence order. Tombstones follow, oldest first. */
+    public static final Sort ORDER = new Sort(
+            new SortField(DELETED_AT, SortField.Type.LONG, false, Long.MIN_VALUE),
+            new SortField(SEQ_NO, SortField.Type.LONG));
+
+    private static final org.apache.lucene.document.FieldType WORDS = new org.apache.lucene.document.FieldType();
+
+    static {
+        WORDS.setIndexOptions(IndexOptions.DOCS);
+        WORDS.setOmitNorms(true);
+        WORDS.freeze();
+    }
+
+    private final Mapping mapping;
+    private final List<String> names;
+
+    SegmentLayout(Mapping mapping) {
+        this.mapping = mapping;
+        this.names =
+                mapping.fields().stream().map(field -> nameOf(field.name())).toList();
+    }
+
+    /** A column's name in Lucene. The prefix keeps a user's fields apart from ours. */
+    static String nameOf(String column) {
+        return column.equals(ID) ? ID : "f." + column;
+    }
+
+    List<IndexableField> fields(Document document) {
+        List<IndexableField> fields = identity(document.id(), document.version());
+        fields.add(new BinaryDocValuesField(ID, new BytesRef(document.id())));
+        fields.add(new BinaryDocValuesField(SOURCE, new BytesRef(document.source())));
+        for (int position = 0; position < document.values().length; position++) {
+            String name = names.get(position);
+            FieldType type = mapping.fields().get(position).type();
+            switch (document.values()[position]) {
+                case null -> {}
+                case String text
+                when type == FieldType.TEXT -> {
+                    fields.add(new Field(name, text, WORDS));
+                    fields.add(new BinaryDocValuesField(name, new BytesRef(text)));
+                }
+                case String keyword -> fields.add(new SortedDocValuesField(name, new BytesRef(keyword)));
+                case Object value -> fields.add(new NumericDocValuesField(name, Coding.of(value)));
+            }
+        }
+        return fields;
+    }
+
+    List<IndexableField> fields(Newest.Tombstone tombstone) {
+        List<IndexableField> fields = identity(tombstone.id(), tombstone.version());
+        // Lucene wants a field to have the same structures in every document that has it.
+        fields.add(new BinaryDocValuesField(ID, new BytesRef()));
+        fields.add(new NumericDocValuesField(DELETED_AT, tombstone.deletedAtMillis()));
+        return fields;
+    }
+
+    private List<IndexableField> identity(String id, Version version) {
+        List<IndexableField> fields = new ArrayList<>(8 + names.size());
+        fields.add(new StringField(ID, new BytesRef(id), Field.Store.NO));
+        fields.add(new NumericDocValuesField(SEQ_NO, version.seqNo()));
+        fields.add(new NumericDocValuesField(TERM, version.term()));
+        fields.add(new NumericDocValuesField(VERSION, version.number()));
+        return fields;
+    }
+}

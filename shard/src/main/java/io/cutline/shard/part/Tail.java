@@ -1,0 +1,185 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.Words;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.RowSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.apache.lucene.index.IndexableField;
+
+/** The newest writes of a shard, in memory and readable at once. One thread appends, under the shard's write lock. */
+public final class Tail extends Part {
+    private static final int BYTES_PER_ENTRY = 250;
+    private static final int BYTES_PER_VALUE = 40;
+
+    private final Map<String, Newest> newest = new HashMap<>();
+    private final Map<String, TailTerms> terms = new ConcurrentHashMap<>();
+    private volatile Document[] documents = new Document[16];
+    private volatile int rows;
+    private volatile Mapping mapping = Mapping.EMPTY;
+    private volatile long bytes;
+
+    public Tail(ColumnCache cache, int shard) {
+        super(cache, shard);
+    }
+
+    public void add(Document document, Mapping writtenUnder) {
+        int row = rows;
+        if (writtenUnder.isNewerThan(mapping)) {
+            mapping = writtenUnder;
+        }
+        if (row == documents.length) {
+            documents = Arrays.copyOf(documents, 2 * row);
+        }
+        documents[row] = document;
+        rows = row + 1;
+        newest.put(document.id(), new Newest.Row(document.version(), this, row));
+        bytes = bytes()
+                + BYTES_PER_ENTRY
+                + 3L * document.source().length / 2
+                + (long) BYTES_PER_VALUE * document.values().length;
+    }
+
+    public void add(Newest.Tombstone tombstone) {
+        newest.put(tombstone.id(), tombstone);
+        bytes = bytes() + BYTES_PER_ENTRY;
+    }
+
+    /** About how much heap the writes take. 0 only if there is none. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
+    public Iterator<List<IndexableField>> toLucene() {
+        Stream<Newest.Tombstone> tombstones = newest.values().stream()
+                .filter(Newest.Tombstone.class::isInstance)
+                .map(Newest.Tombstone.class::cast)
+                .sorted(Comparator.comparingLong(
+                        tombstone -> tombstone.version().seqNo()));
+        SegmentLayout layout = new SegmentLayout(mapping);
+        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), tombstones.map(layout::fields))
+                .iterator();
+    }
+
+    @Override
+    public int rows() {
+        return rows;
+    }
+
+    @Override
+    public boolean isSealed() {
+        return false;
+    }
+
+    @Override
+    public long seqNo(int row) {
+        return documents[row].version().seqNo();
+    }
+
+    @Override
+    public int rowsThrough(long seqNo) {
+        int high = rows;
+        if (high == 0 || seqNo < seqNo(0)) {
+            return 0;
+        }
+        // Readers are seldom far behind, so look back in growing steps before bisecting.
+        int low = high - 1;
+        for (int step = 1; seqNo(low) > seqNo; step *= 2) {
+            high = low;
+            low = Math.max(0, low - step);
+        }
+        while (low + 1 < high) {
+            int middle = (low + high) >>> 1;
+            if (seqNo(middle) <= seqNo) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return high;
+    }
+
+    @Override
+    public Newest newest(String id) {
+        return newest.get(id);
+    }
+
+    @Override
+    public byte[] source(int row) {
+        return documents[row].source();
+    }
+
+    @Override
+    public void readText(String column, int[] picked, int count, Object[] into, int offset) {
+        IntFunction<Object> values = values(column);
+        for (int i = 0; i < count; i++) {
+            into[offset + i] = values.apply(picked[i]);
+        }
+    }
+
+    @Override
+    public boolean hasTerms(String column) {
+        Mapping known = mapping;
+        int position = position(known, column);
+        return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
+    }
+
+    @Override
+    public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) {
+        terms.computeIfAbsent(column, _ -> new TailTerms(isId(column) ? List::of : Words::split))
+                .collect(values(column), wanted, from, to, into);
+    }
+
+    @Override
+    boolean loadField(Column column, int size, Codes.Builder into) {
+        IntFunction<Object> values = values(column.name());
+        for (int row = into.size(); row < size; row++) {
+            switch (values.apply(row)) {
+                case null -> into.addNull();
+                case String keyword -> {
+                    int code = into.dictionary().intern(keyword);
+                    if (code == Dictionary.NONE) {
+                        return false;
+                    }
+                    into.add(code);
+                }
+                case Object value -> into.add(Coding.of(value));
+            }
+        }
+        return true;
+    }
+
+    /** The column's value by row, for the rows there are now. */
+    private IntFunction<Object> values(String column) {
+        Document[] known = documents;
+        int position = position(mapping, column);
+        return isId(column) ? row -> known[row].id() : row -> known[row].value(position);
+    }
+
+    private static boolean isId(String column) {
+        return column.equals(Column.ID.name());
+    }
+
+    private static int position(Mapping mapping, String column) {
+        int position = mapping.fields().size() - 1;
+        while (position >= 0 && !mapping.fields().get(position).name().equals(column)) {
+            position--;
+        }
+        return position;
+    }
+}

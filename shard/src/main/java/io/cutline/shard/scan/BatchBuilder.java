@@ -1,0 +1,115 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.DoubleVector;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.SharedField;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.lucene.util.ArrayUtil;
+
+/** Gathers chosen rows of any number of slices into a batch. For one thread. */
+final class BatchBuilder {
+    private final List<Gatherer> columns = new ArrayList<>();
+    private int rows;
+
+    BatchBuilder(List<SharedField> fields) {
+        fields.forEach(field -> columns.add(new Gatherer(field)));
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    void add(Slice slice, int[] picked, int count) {
+        for (Gatherer column : columns) {
+            column.add(slice, picked, count, rows);
+        }
+        rows += count;
+    }
+
+    /** The rows so far. The builder starts again. */
+    Batch build() {
+        List<Vector> vectors = new ArrayList<>(columns.size());
+        for (Gatherer column : columns) {
+            vectors.add(column.build(rows));
+        }
+        Batch batch = new Batch(rows, vectors);
+        rows = 0;
+        return batch;
+    }
+
+    /** One column. Its arrays are kept from batch to batch, and copied at the exact size. */
+    private static final class Gatherer {
+        private final SharedField field;
+        private final Type type;
+        private long[] codes = {};
+        private Object[] strings = {};
+        private final BitSet nulls = new BitSet();
+
+        Gatherer(SharedField field) {
+            this.field = field;
+            this.type = field.column().type();
+        }
+
+        void add(Slice slice, int[] picked, int count, int offset) {
+            Codes source = slice.codes(field);
+            if (type != Type.TEXT) {
+                codes = ArrayUtil.grow(codes, offset + count);
+                addCodes(source, picked, count, offset);
+                return;
+            }
+            strings = ArrayUtil.grow(strings, offset + count);
+            if (source == null) {
+                slice.readText(field, picked, count, strings, offset);
+                return;
+            }
+            for (int i = 0; i < count; i++) {
+                int row = picked[i];
+                strings[offset + i] =
+                        source.isNull(row) ? null : source.dictionary().value((int) source.get(row));
+            }
+        }
+
+        private void addCodes(Codes source, int[] picked, int count, int offset) {
+            for (int i = 0; i < count; i++) {
+                codes[offset + i] = source.get(picked[i]);
+            }
+            for (int i = 0; source.hasNulls() && i < count; i++) {
+                if (source.isNull(picked[i])) {
+                    codes[offset + i] = 0;
+                    nulls.set(offset + i);
+                }
+            }
+        }
+
+        Vector build(int rows) {
+            if (type == Type.TEXT) {
+                return new ObjectVector(type, Arrays.copyOf(strings, rows));
+            }
+            if (type != Type.DOUBLE) {
+                return new LongVector(type, Arrays.copyOf(codes, rows), takeNulls(rows));
+            }
+            double[] values = new double[rows];
+            Arrays.setAll(values, row -> Coding.toDouble(codes[row]));
+            return new DoubleVector(values, takeNulls(rows));
+        }
+
+        private boolean[] takeNulls(int rows) {
+            if (nulls.isEmpty()) {
+                return null;
+            }
+            boolean[] flags = new boolean[rows];
+            nulls.stream().forEach(row -> flags[row] = true);
+            nulls.clear();
+            return flags;
+        }
+    }
+}

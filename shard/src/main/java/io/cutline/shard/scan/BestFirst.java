@@ -1,0 +1,114 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.data.Batch;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * Visits the blocks of many slices in order of the best row that each could hold, and stops at the sink's bound.
+ *
+ * <p>Ranges of blocks wait in one queue. A range is split only when it comes first, so a part or a range that cannot beat
+ * the bound costs one entry.
+ */
+final class BestFirst {
+    private static final int FAN_OUT = 16;
+    /** A small batch tells the sink's bound early, and so saves reading wide columns. */
+    private static final int BATCH_ROWS = 32;
+    /** Postings give rows in no useful order, so they are used only where they hold at most one row in this many. */
+    private static final int SPARSE = 16;
+
+    /** The blocks from {@code first} up to {@code end}. {@code filter} is null for a whole slice not yet looked into. */
+    private record Range(long rank, Slice slice, Codes codes, SliceFilter filter, int first, int end) {}
+
+    private final Scan scan;
+    private final SharedField field;
+    private final Ranking ranking;
+    private final BatchBuilder output;
+    private final Scanner.Rows sink;
+    private final Queue<Range> queue = new PriorityQueue<>((left, right) -> Long.compare(right.rank(), left.rank()));
+    private long bound;
+    private long rowsSent;
+
+    BestFirst(Scan scan, SharedField field, Ranking ranking, BatchBuilder output, Scanner.Rows sink) {
+        this.scan = scan;
+        this.field = field;
+        this.ranking = ranking;
+        this.output = output;
+        this.sink = sink;
+        this.bound = ranking.ofBound(sink.bound());
+    }
+
+    void run(List<Slice> slices) {
+        for (Slice slice : slices) {
+            Codes codes = slice.codes(field);
+            queue.add(new Range(ranking.ofColumn(codes), slice, codes, null, 0, Codes.blocks(slice.to())));
+        }
+        while (!queue.isEmpty() && queue.peek().rank() >= bound) {
+            if (!visit(queue.remove())) {
+                return;
+            }
+        }
+        if (output.rows() > 0) {
+            sink.accept(output.build());
+        }
+    }
+
+    private boolean visit(Range range) {
+        Scan.Matches out = (slice, rows, count) -> offer(range.codes(), slice, rows, count);
+        SliceFilter filter = range.filter();
+        if (filter == null) {
+            filter = scan.bind(range.slice());
+            if (filter == null) {
+                return true;
+            }
+            SliceFilter.Route route =
+                    filter.route(Math.max(Codes.BLOCK_ROWS, range.slice().rows() / SPARSE), 1);
+            if (route != null) {
+                return scan.along(route, filter, out);
+            }
+        }
+        if (range.end() - range.first() == 1) {
+            return !filter.mayPass(range.first()) || scan.blocks(filter, range.first(), range.end(), out);
+        }
+        split(range, filter);
+        return true;
+    }
+
+    private void split(Range range, SliceFilter filter) {
+        int step = Math.ceilDiv(range.end() - range.first(), FAN_OUT);
+        for (int first = range.first(); first < range.end(); first += step) {
+            int end = Math.min(first + step, range.end());
+            long rank = Long.MIN_VALUE;
+            for (int block = first; block < end; block++) {
+                rank = Math.max(rank, ranking.ofBlock(range.codes(), block));
+            }
+            if (rank >= bound) {
+                queue.add(new Range(rank, range.slice(), range.codes(), filter, first, end));
+            }
+        }
+    }
+
+    private boolean offer(Codes codes, Slice slice, int[] rows, int count) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (ranking.ofRow(codes, rows[i]) >= bound) {
+                rows[kept++] = rows[i];
+            }
+        }
+        if (kept > 0) {
+            output.add(slice, rows, kept);
+        }
+        // Batches grow with the rows sent, in case the sink wants very many.
+        if (output.rows() < Math.clamp(rowsSent / 8, BATCH_ROWS, Batch.TARGET_ROWS)) {
+            return true;
+        }
+        rowsSent += output.rows();
+        boolean more = sink.accept(output.build());
+        bound = Math.max(bound, ranking.ofBound(sink.bound()));
+        return more;
+    }
+}

@@ -1,0 +1,37 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+
+/** A column that is not text has a code from {@code low} to {@code high}, inclusive. */
+record InRange(SharedField field, long low, long high) implements Condition {
+    @Override
+    public RowTest bind(Slice slice) {
+        Codes codes = slice.codes(field);
+        if (low > high || codes.max() < low || codes.min() > high) {
+            return null;
+        }
+        return new RowTest() {
+            @Override
+            public int keep(int[] rows, int count) {
+                int kept = 0;
+                for (int i = 0; i < count; i++) {
+                    long code = codes.get(rows[i]);
+                    rows[kept] = rows[i];
+                    kept += Long.compareUnsigned(code - low, high - low) <= 0 ? 1 : 0;
+                }
+                return RowTest.keepByNull(codes, false, rows, kept);
+            }
+
+            @Override
+            public boolean skipsBlocks() {
+                return low > codes.min() || high < codes.max();
+            }
+
+            @Override
+            public boolean mayPass(int block) {
+                return codes.max(block) >= low && codes.min(block) <= high;
+            }
+        };
+    }
+}

@@ -1,0 +1,19 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+
+/** A column is NULL, or is not. */
+record IsNull(SharedField field, boolean wanted) implements Condition {
+    @Override
+    public RowTest bind(Slice slice) {
+        Codes codes = slice.codes(field);
+        if (codes == null) {
+            return RowTest.onText(slice, field, value -> (value == null) == wanted);
+        }
+        if (wanted && !codes.hasNulls()) {
+            return null;
+        }
+        return (rows, count) -> RowTest.keepByNull(codes, wanted, rows, count);
+    }
+}

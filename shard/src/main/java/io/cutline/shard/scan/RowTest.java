@@ -1,0 +1,71 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.SharedField;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** A condition on one slice. Lists of rows rise. */
+interface RowTest {
+    /** Keeps, in place, the rows that pass, and counts them. */
+    int keep(int[] rows, int count);
+
+    /** As {@link #keep} on every row from {@code from} up to {@code to}. */
+    default int select(int from, int to, int[] rows) {
+        return keep(rows, fill(from, to, rows));
+    }
+
+    /** Whether {@link #mayPass} can ever be false. */
+    default boolean skipsBlocks() {
+        return false;
+    }
+
+    /** False only if no row of the block passes. */
+    default boolean mayPass(int block) {
+        return true;
+    }
+
+    /** The rows that pass, from postings. Null if there are none to use, or finding them costs more than scanning {@code rows}. */
+    default Shortcut shortcut(long rows) {
+        return null;
+    }
+
+    /** About how many rows pass, and how to list exactly those. */
+    record Shortcut(long rows, Consumer<RowSet> collect) {}
+
+    static int fill(int from, int to, int[] rows) {
+        for (int row = from; row < to; row++) {
+            rows[row - from] = row;
+        }
+        return to - from;
+    }
+
+    /** Keeps the rows that are NULL, or those that are not. */
+    static int keepByNull(Codes codes, boolean wanted, int[] rows, int count) {
+        if (!codes.hasNulls()) {
+            return wanted ? 0 : count;
+        }
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += codes.isNull(rows[i]) == wanted ? 1 : 0;
+        }
+        return kept;
+    }
+
+    /** The slow way, for text without codes: reads each row's value, which may be null. */
+    static RowTest onText(Slice slice, SharedField field, Predicate<String> passes) {
+        return (rows, count) -> {
+            Object[] values = new Object[count];
+            slice.readText(field, rows, count, values, 0);
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                if (passes.test((String) values[i])) {
+                    rows[kept++] = rows[i];
+                }
+            }
+            return kept;
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.SharedField;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/** One run of a scanner, on one thread. It finds the rows of slices that pass, and counts the rows that it touched. */
+final class Scan {
+    /** Rows go through the tests this many at a time, so that their list stays in the CPU's nearest cache. */
+    static final int RUN_ROWS = 1024;
+
+    private static final int RUN_BLOCKS = RUN_ROWS / Codes.BLOCK_ROWS;
+    /** Postings are used up to half the rows, so a scan never visits more than twice what a term list matches. */
+    private static final int POSTING_ROW_COST = 2;
+
+    /** Takes rows of a slice that passed, in rising order, and says whether to go on. It may change the array. */
+    interface Matches {
+        boolean accept(Slice slice, int[] rows, int count);
+    }
+
+    private final List<Condition> conditions;
+    private final Residue residue;
+    private final int[] rows = new int[RUN_ROWS];
+    private final RowSet listed = new RowSet();
+    private final BitSet blocks = new BitSet();
+    private long visited;
+
+    Scan(Filter filter, IntFunction<SharedField> fields) {
+        this.conditions = filter.conditions();
+        this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields);
+    }
+
+    long visited() {
+        return visited;
+    }
+
+    /** Null if no row of the slice can pass. */
+    SliceFilter bind(Slice slice) {
+        return SliceFilter.bind(conditions, slice);
+    }
+
+    /** Gives all the slice's matches. This and the methods below return false once {@code out} has, and the scan is then over. */
+    boolean all(Slice slice, Matches out) {
+        SliceFilter filter = bind(slice);
+        if (filter == null) {
+            return true;
+        }
+        markBlocks(filter);
+        long candidates = Math.min(slice.rows(), (long) blocks.cardinality() * Codes.BLOCK_ROWS);
+        SliceFilter.Route route = filter.route(candidates, POSTING_ROW_COST);
+        return route == null ? markedBlocks(filter, out) : along(route, filter, out);
+    }
+
+    boolean along(SliceFilter.Route route, SliceFilter filter, Matches out) {
+        route.shortcut().collect().accept(listed);
+        for (int count = listed.take(rows); count > 0; count = listed.take(rows)) {
+            visited += count;
+            if (!emit(filter.slice(), filter.keep(route.test(), rows, count), out)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Scans the blocks from {@code first} up to {@code end}, which hold at most {@link #RUN_ROWS} rows. */
+    boolean blocks(SliceFilter filter, int first, int end, Matches out) {
+        Slice slice = filter.slice();
+        int from = Math.max(slice.from(), first * Codes.BLOCK_ROWS);
+        int to = Math.min(slice.to(), end * Codes.BLOCK_ROWS);
+        visited += to - from;
+        return emit(slice, filter.select(from, to, rows), out);
+    }
+
+    private void markBlocks(SliceFilter filter) {
+        int first = filter.slice().from() / Codes.BLOCK_ROWS;
+        int end = Codes.blocks(filter.slice().to());
+        blocks.clear();
+        blocks.set(first, end);
+        if (filter.skipsBlocks()) {
+            for (int block = first; block < end; block++) {
+                if (!filter.mayPass(block)) {
+                    blocks.clear(block);
+                }
+            }
+        }
+    }
+
+    private boolean markedBlocks(SliceFilter filter, Matches out) {
+        int first = blocks.nextSetBit(0);
+        while (first >= 0) {
+            int end = Math.min(blocks.nextClearBit(first), first + RUN_BLOCKS);
+            if (!blocks(filter, first, end, out)) {
+                return false;
+            }
+            first = blocks.nextSetBit(end);
+        }
+        return true;
+    }
+
+    private boolean emit(Slice slice, int count, Matches out) {
+        int kept = residue == null || count == 0 ? count : residue.keep(slice, rows, count);
+        return kept == 0 || out.accept(slice, rows, kept);
+    }
+}

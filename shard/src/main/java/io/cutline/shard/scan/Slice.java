@@ -1,0 +1,59 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.Part;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** The rows of a part from {@code from} up to {@code to}, as a reader at {@code seqNo} sees them. */
+record Slice(Part part, int from, int to, long seqNo) {
+    /** Adds the reader's slices that hold rows above {@code afterSeqNo}, in order. */
+    static void addAll(ShardReader reader, long afterSeqNo, List<Slice> into) {
+        for (Part part : ((PartsReader) reader).parts()) {
+            int to = part.rowsThrough(reader.seqNo());
+            int from = afterSeqNo < 0 ? 0 : part.rowsThrough(afterSeqNo);
+            if (from < to) {
+                into.add(new Slice(part, from, to, reader.seqNo()));
+            }
+        }
+    }
+
+    static List<Slice> of(List<ShardReader> readers) {
+        List<Slice> slices = new ArrayList<>(4 * readers.size());
+        readers.forEach(reader -> addAll(reader, -1, slices));
+        return slices;
+    }
+
+    int rows() {
+        return to - from;
+    }
+
+    /** Null for text that has no codes here. */
+    Codes codes(SharedField field) {
+        return part.column(field).codes(to);
+    }
+
+    /** Reads a text column without codes, for rows that rise. */
+    void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
+        try {
+            part.readText(field.column().name(), rows, count, into, offset);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void collectTerms(SharedField field, Set<String> terms, RowSet into) {
+        try {
+            part.collectTerms(field.column().name(), terms, from, to, into);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

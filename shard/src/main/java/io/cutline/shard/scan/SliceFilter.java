@@ -1,0 +1,96 @@
+package io.cutline.shard.scan;
+
+import java.util.List;
+
+/** A filter's conditions on one slice, and the choice of how to reach the rows that pass them. */
+final class SliceFilter {
+    private final Slice slice;
+    /** In the order to look for postings in. */
+    private final RowTest[] tests;
+    /** The test to run over whole blocks, or -1. */
+    private final int leader;
+
+    /** The rows of one test's postings, which therefore pass it. */
+    record Route(int test, RowTest.Shortcut shortcut) {}
+
+    private SliceFilter(Slice slice, RowTest[] tests, int leader) {
+        this.slice = slice;
+        this.tests = tests;
+        this.leader = leader;
+    }
+
+    /** Null if no row of the slice can pass. */
+    static SliceFilter bind(List<Condition> conditions, Slice slice) {
+        RowTest[] tests = new RowTest[conditions.size()];
+        int leader = tests.length == 0 ? -1 : 0;
+        for (int i = 0; i < tests.length; i++) {
+            tests[i] = conditions.get(i).bind(slice);
+            if (tests[i] == null) {
+                return null;
+            }
+            // Blocks outside a range are skipped, so it passes most of the rest. The longest list is likely a join's
+            // keys.
+            if (conditions.get(i) instanceof InList list && !list.negated()) {
+                leader = i;
+            }
+        }
+        return new SliceFilter(slice, tests, leader);
+    }
+
+    Slice slice() {
+        return slice;
+    }
+
+    boolean skipsBlocks() {
+        for (RowTest test : tests) {
+            if (test.skipsBlocks()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean mayPass(int block) {
+        for (RowTest test : tests) {
+            if (!test.mayPass(block)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * The shortest postings, or null if reading {@code rows} rows of the column is better.
+     *
+     * @param rowCost what a row from postings costs, in rows of a scan
+     */
+    Route route(long rows, int rowCost) {
+        Route best = null;
+        long budget = rows;
+        for (int i = 0; i < tests.length && budget > 0; i++) {
+            RowTest.Shortcut shortcut = tests[i].shortcut(budget);
+            if (shortcut != null && shortcut.rows() * rowCost <= budget) {
+                best = new Route(i, shortcut);
+                budget = shortcut.rows() * rowCost;
+            }
+        }
+        return best;
+    }
+
+    /** Writes the visible rows from {@code from} up to {@code to} that pass, and counts them. */
+    int select(int from, int to, int[] rows) {
+        int count = leader < 0 ? RowTest.fill(from, to, rows) : tests[leader].select(from, to, rows);
+        return keep(leader, rows, count);
+    }
+
+    /** Keeps the visible rows that pass, given that they pass one test already. */
+    int keep(int passed, int[] rows, int count) {
+        int kept = count;
+        for (int i = 0; i < tests.length && kept > 0; i++) {
+            if (i != passed) {
+                kept = tests[i].keep(rows, kept);
+            }
+        }
+        return kept == 0 ? 0 : slice.part().supersessions().keepVisible(rows, kept, slice.seqNo());
+    }
+}

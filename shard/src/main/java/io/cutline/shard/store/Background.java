@@ -1,0 +1,14 @@
+package io.cutline.shard.store;
+
+/** Where a store's own work runs. A shard queues at most one flush and two merges, which bounds the queues. */
+interface Background extends AutoCloseable {
+    void everySecond(Runnable task);
+
+    void flush(Runnable task);
+
+    /** Apart from flushes, which must not wait behind a long merge. */
+    void merge(Runnable task);
+
+    @Override
+    void close();
+}

@@ -1,0 +1,42 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.rpc.ThreadScheduler;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** The background of a real node. Its threads are few, so that a burst of merges leaves cores for queries. */
+final class BackgroundThreads implements Background {
+    private final ThreadScheduler clock = new ThreadScheduler("shard-clock");
+    private final ExecutorService flushes = pool("shard-flush-");
+    private final ExecutorService merges = pool("shard-merge-");
+
+    @Override
+    public void everySecond(Runnable task) {
+        clock.repeat(Duration.ofSeconds(1), task);
+    }
+
+    @Override
+    public void flush(Runnable task) {
+        flushes.execute(task);
+    }
+
+    @Override
+    public void merge(Runnable task) {
+        merges.execute(task);
+    }
+
+    @Override
+    public void close() {
+        clock.close();
+        flushes.shutdown();
+        merges.shutdown();
+    }
+
+    private static ExecutorService pool(String name) {
+        int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+        // Work that arrives after closing is for shards that are closed too.
+        return new ScheduledThreadPoolExecutor(
+                threads, Thread.ofPlatform().name(name, 0).daemon().factory(), (_, _) -> {});
+    }
+}

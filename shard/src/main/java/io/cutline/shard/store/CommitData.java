@@ -1,0 +1,39 @@
+package io.cutline.shard.store;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a Lucene commit carries beside its segments.
+ *
+ * @param floorSeqNo no merge in the commit left out a row that a reader at this number sees
+ * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
+ */
+record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, String sideTable) {
+    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "");
+
+    static CommitData from(Map<String, String> data) {
+        Progress progress = new Progress(
+                Long.parseLong(data.get("log_index")),
+                Long.parseLong(data.get("max_seq_no")),
+                Long.parseLong(data.get("documents")),
+                Long.parseLong(data.get("clock_millis")));
+        return new CommitData(
+                progress,
+                Long.parseLong(data.get("floor")),
+                Long.parseLong(data.get("side_table_floor")),
+                data.get("side_table"));
+    }
+
+    Set<Map.Entry<String, String>> entries() {
+        return Map.of(
+                        "log_index", Long.toString(progress.logIndex()),
+                        "max_seq_no", Long.toString(progress.maxSeqNo()),
+                        "documents", Long.toString(progress.documents()),
+                        "clock_millis", Long.toString(progress.clockMillis()),
+                        "floor", Long.toString(floorSeqNo),
+                        "side_table_floor", Long.toString(sideTableFloor),
+                        "side_table", sideTable)
+                .entrySet();
+    }
+}

@@ -1,0 +1,122 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.document.DocumentParser;
+import io.cutline.shard.document.Patch;
+import io.cutline.shard.part.Document;
+import io.cutline.shard.part.Newest;
+import java.io.IOException;
+import java.util.Optional;
+
+/** Applies the writes of one log entry to a view's open tail. A write is checked in full before it changes anything. */
+final class EntryApplier {
+    private final View view;
+    private final DocumentParser parser;
+    private final long term;
+    private Progress progress;
+
+    EntryApplier(View view, DocumentParser parser, Progress before, Shard.Stamp stamp) {
+        this.view = view;
+        this.parser = parser;
+        this.term = stamp.term();
+        this.progress = before.entering(stamp);
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    WriteResult apply(Write write) throws IOException {
+        try {
+            DocumentParser.checkId(write.id());
+            Newest old = view.newest(write.id(), progress);
+            return switch (write) {
+                case Write.Index index -> {
+                    check(index.id(), old, index.expected());
+                    yield put(index.id(), old, index.source());
+                }
+                case Write.Create create -> create(create, old);
+                case Write.Update update -> update(update, old);
+                case Write.Delete delete -> delete(delete, old);
+            };
+        } catch (CutlineException refused) {
+            return new WriteResult.Failed(refused.code(), refused.getMessage());
+        }
+    }
+
+    private WriteResult create(Write.Create create, Newest old) {
+        if (old instanceof Newest.Row) {
+            throw conflict(
+                    create.id(),
+                    "document already exists (current version [" + old.version().number() + "])");
+        }
+        return put(create.id(), old, create.source());
+    }
+
+    private WriteResult update(Write.Update update, Newest old) throws IOException {
+        Patch patch = new Patch(update.doc());
+        if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
+            throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
+        }
+        check(update.id(), old, update.expected());
+        byte[] source = old instanceof Newest.Row row
+                ? patch.applyTo(row.part().source(row.row()))
+                : update.upsert().orElseThrow();
+        return put(update.id(), old, source);
+    }
+
+    private WriteResult delete(Write.Delete delete, Newest old) {
+        check(delete.id(), old, delete.expected());
+        if (!(old instanceof Newest.Row)) {
+            return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
+        }
+        Version version = supersede(old, -1);
+        view.openTail().add(new Newest.Tombstone(version, delete.id(), progress.clockMillis()));
+        return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
+    }
+
+    private WriteResult put(String id, Newest old, byte[] source) {
+        Object[] values = parser.parse(source);
+        boolean replaces = old instanceof Newest.Row;
+        Version version = supersede(old, replaces ? 0 : 1);
+        view.openTail().add(new Document(id, version, source, values), parser.mapping());
+        return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
+    }
+
+    /** Takes the next sequence number, and ends the old row at it. */
+    private Version supersede(Newest old, int documentsAdded) {
+        progress = progress.afterWrite(documentsAdded);
+        if (old instanceof Newest.Row row) {
+            row.part().supersessions().mark(row.row(), progress.maxSeqNo());
+        }
+        return new Version(
+                progress.maxSeqNo(), term, old == null ? 1 : old.version().number() + 1);
+    }
+
+    private static void check(String id, Newest old, Optional<Write.Expected> condition) {
+        if (condition.isEmpty()) {
+            return;
+        }
+        Write.Expected expected = condition.get();
+        String required = "required seqNo [" + expected.seqNo() + "], primary term [" + expected.term() + "]";
+        if (!(old instanceof Newest.Row)) {
+            throw conflict(id, required + ", but no document was found");
+        }
+        Version found = old.version();
+        if (found.seqNo() != expected.seqNo() || found.term() != expected.term()) {
+            throw conflict(
+                    id,
+                    required + ". current document has seqNo [" + found.seqNo() + "] and primary term [" + found.term()
+                            + "]");
+        }
+    }
+
+    private static CutlineException conflict(String id, String reason) {
+        return ErrorCode.VERSION_CONFLICT.error("[", id, "]: version conflict, ", reason);
+    }
+}

@@ -1,0 +1,242 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.part.Segment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One copy of a shard. It decides when to flush and merge, and after any failure it refuses all further work. */
+final class LuceneShard implements Shard {
+    private static final Logger LOG = LoggerFactory.getLogger(LuceneShard.class);
+    /** Two, so that small merges go on beside a long one. */
+    private static final int MERGES_AT_ONCE = 2;
+
+    private final ShardStore.Settings settings;
+    private final Workshop workshop;
+    private final Consumer<IOException> onFailure;
+    private final SegmentWriter writer;
+    private final ShardState state;
+    private final Retention retention;
+    private final Upkeep upkeep;
+    private final AtomicBoolean flushQueued = new AtomicBoolean();
+    private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
+    private final AtomicLong chargedTailBytes = new AtomicLong();
+    /** Why the shard does no more work: it failed, or was closed. */
+    private final AtomicReference<IOException> stopped = new AtomicReference<>();
+
+    private volatile long flushDueNanos;
+    private volatile boolean closed;
+
+    LuceneShard(SegmentWriter writer, ShardStore.Settings settings, Workshop workshop, Consumer<IOException> onFailure)
+            throws IOException {
+        this.writer = writer;
+        this.settings = settings;
+        this.workshop = workshop;
+        this.onFailure = onFailure;
+        CommitData commit = writer.openedAt();
+        DirectoryReader lucene = writer.open();
+        List<Segment> segments;
+        try {
+            segments = writer.segmentsOf(lucene);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(lucene);
+            throw e;
+        }
+        SideTable.decode(commit.sideTable(), commit.sideTableFloor(), segments);
+        long now = workshop.nanoTime().getAsLong();
+        state = new ShardState(settings.shard(), workshop.cache(), lucene, segments, commit.progress());
+        retention = new Retention(commit.floorSeqNo(), now);
+        upkeep = new Upkeep(state, writer, retention, segments);
+        // Shards that open together should not flush together ever after.
+        flushDueNanos = now + workshop.limits().tailAge().toNanos() / 64 * (1 + settings.shard() % 64);
+    }
+
+    @Override
+    public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
+        List<WriteResult> results = new ArrayList<>(writes.size());
+        orFail(() -> results.addAll(state.apply(stamp, mapping, writes)));
+        switch (workshop.tails().pressureOn(chargeTails())) {
+            case NONE -> {}
+            case FLUSH_SOON -> queueFlush();
+            case FLUSH_NOW -> orFail(this::flush);
+        }
+        return results;
+    }
+
+    @Override
+    public long appliedLogIndex() {
+        return state.progress().logIndex();
+    }
+
+    @Override
+    public long maxSeqNo() {
+        return state.progress().maxSeqNo();
+    }
+
+    @Override
+    public long count() {
+        return state.progress().documents();
+    }
+
+    @Override
+    public Lookup get(String id) throws IOException {
+        return state.get(id);
+    }
+
+    @Override
+    public Opened openReader(long seqNo) {
+        // The order matters. A view taken after the number holds it, and a floor read after the view covers its merges.
+        long maxSeqNo = maxSeqNo();
+        if (seqNo > maxSeqNo) {
+            return new Opened.Behind(maxSeqNo);
+        }
+        Optional<View> view = state.acquire();
+        long floor = view.isPresent() ? retention.floor() : Long.MAX_VALUE;
+        if (seqNo < floor) {
+            view.ifPresent(View::release);
+            return new Opened.Expired(floor);
+        }
+        return new Opened.Ready(
+                new PartsReader(settings.shard(), seqNo, view.orElseThrow().parts(), view.get()::release));
+    }
+
+    @Override
+    public void lease(String holder, long seqNo, Duration duration) {
+        retention.lease(holder, seqNo, workshop.nanoTime().getAsLong() + duration.toNanos());
+    }
+
+    @Override
+    public void commit() throws IOException {
+        orFail(upkeep::commit);
+        afterFlush();
+    }
+
+    @Override
+    public CommitFiles pinCommit() throws IOException {
+        requireWorking();
+        return writer.pin();
+    }
+
+    @Override
+    public void verify() throws IOException {
+        requireWorking();
+        writer.verify();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        stopped.compareAndSet(null, new IOException("it is closed"));
+        state.close();
+        chargeTails();
+        try {
+            upkeep.close();
+        } catch (IOException e) {
+            LOG.warn("Shard {} of index {} did not close cleanly", settings.shard(), settings.index(), e);
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
+    }
+
+    ShardStore.Settings settings() {
+        return settings;
+    }
+
+    /** Called about once a second. */
+    void tick() {
+        long now = workshop.nanoTime().getAsLong();
+        retention.advance(maxSeqNo(), now);
+        if (now - flushDueNanos >= 0 || workshop.tails().pressureOn(state.tailBytes()) != TailMemory.Pressure.NONE) {
+            queueFlush();
+        }
+    }
+
+    private void queueFlush() {
+        if (flushQueued.compareAndSet(false, true)) {
+            inBackground(workshop.background()::flush, this::flush, () -> flushQueued.set(false));
+        }
+    }
+
+    private void flush() throws IOException {
+        upkeep.flush();
+        afterFlush();
+    }
+
+    private void afterFlush() {
+        flushDueNanos =
+                workshop.nanoTime().getAsLong() + workshop.limits().tailAge().toNanos();
+        chargeTails();
+        if (mergeSlots.tryAcquire()) {
+            inBackground(workshop.background()::merge, this::mergeWhileDue, mergeSlots::release);
+        }
+    }
+
+    private void mergeWhileDue() throws IOException {
+        boolean merged = true;
+        while (merged) {
+            merged = upkeep.merge();
+        }
+    }
+
+    private long chargeTails() {
+        long bytes = stopped.get() != null ? 0 : state.tailBytes();
+        workshop.tails().resize(chargedTailBytes.getAndSet(bytes), bytes);
+        return bytes;
+    }
+
+    private void inBackground(Executor executor, IORunnable work, Runnable afterwards) {
+        executor.execute(() -> {
+            try {
+                orFail(work);
+            } catch (IOException e) {
+                LOG.debug("Background work on shard {} stopped", settings.shard(), e);
+            } finally {
+                afterwards.run();
+            }
+        });
+    }
+
+    /** Work that stops halfway leaves Lucene and the tails out of step, so only reopening the last commit is safe. */
+    private void orFail(IORunnable work) throws IOException {
+        requireWorking();
+        try {
+            work.run();
+        } catch (IOException | RuntimeException | Error e) {
+            IOException failure = e instanceof IOException io ? io : new IOException(e);
+            if (stopped.compareAndSet(null, failure)) {
+                state.close();
+                onFailure.accept(failure);
+            }
+            throw failure;
+        }
+    }
+
+    private void requireWorking() throws IOException {
+        IOException reason = stopped.get();
+        if (reason != null) {
+            throw new IOException("shard " + settings.shard() + " is unusable: " + reason.getMessage(), reason);
+        }
+    }
+}

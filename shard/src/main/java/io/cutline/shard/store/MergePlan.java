@@ -1,0 +1,49 @@
+package io.cutline.shard.store;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Chooses what to merge. Only neighbours merge, so that segments stay in sequence order and rows written at about one time
+ * stay together.
+ */
+final class MergePlan {
+    /** Bounds the time that one merge or one column build takes. */
+    private static final int MAX_ENTRIES = 2_000_000;
+
+    private static final int MIN_SEGMENTS = 4;
+    /** A segment is rewritten alone once one entry in this many is garbage. */
+    private static final int ENTRIES_PER_GARBAGE = 4;
+
+    /** @param needed the entries that a merge would keep */
+    record Size(int entries, int needed, boolean merging) {}
+
+    /** The segments from {@code from} up to {@code to}. */
+    record Run(int from, int to) {}
+
+    private MergePlan() {}
+
+    static Optional<Run> choose(List<Size> segments) {
+        for (int from = 0; from < segments.size(); from++) {
+            Size oldest = segments.get(from);
+            if (oldest.merging()) {
+                continue;
+            }
+            int to = from + 1;
+            long newer = 0;
+            while (to < segments.size()
+                    && !segments.get(to).merging()
+                    && oldest.needed() + newer + segments.get(to).needed() <= MAX_ENTRIES) {
+                newer += segments.get(to++).needed();
+            }
+            // An entry is copied only when its segment at least doubles, so a logarithmic number of times.
+            if (to - from >= MIN_SEGMENTS && newer >= oldest.needed()) {
+                return Optional.of(new Run(from, to));
+            }
+            if ((long) ENTRIES_PER_GARBAGE * (oldest.entries() - oldest.needed()) > oldest.entries()) {
+                return Optional.of(new Run(from, from + 1));
+            }
+        }
+        return Optional.empty();
+    }
+}

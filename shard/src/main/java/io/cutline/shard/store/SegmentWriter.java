@@ -1,0 +1,177 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.expr.value.Words;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.part.Segment;
+import io.cutline.shard.part.SegmentLayout;
+import io.cutline.shard.part.Tail;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.index.IndexCommit;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.IndexWriterConfig;
+import org.apache.lucene.index.KeepOnlyLastCommitDeletionPolicy;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.SegmentReader;
+import org.apache.lucene.index.SnapshotDeletionPolicy;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One shard's Lucene index. The caller lets one thread at a time add, reopen or commit. Merges run beside those. */
+final class SegmentWriter implements Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
+
+    private final ShardFiles files;
+    private final ShardStore.Settings settings;
+    private final ColumnCache cache;
+    private final Merges merges = new Merges();
+    private final Merges.OnCaller scheduler = new Merges.OnCaller();
+    private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
+    /** Segments with their columns built: those being served, and those that a merge has just made. */
+    private final Map<LeafReader, Segment> segments = new ConcurrentHashMap<>();
+
+    private final CommitData openedAt;
+    private final IndexWriter writer;
+
+    SegmentWriter(ShardFiles files, ShardStore.Settings settings, ColumnCache cache) throws IOException {
+        this.files = files;
+        this.settings = settings;
+        this.cache = cache;
+        boolean exists = files.holdsShard();
+        openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
+        writer = new IndexWriter(files, config());
+        if (!exists) {
+            try {
+                commit(() -> CommitData.EMPTY);
+            } catch (IOException e) {
+                IOUtils.closeWhileHandlingException(writer);
+                throw e;
+            }
+        }
+    }
+
+    private IndexWriterConfig config() {
+        return new IndexWriterConfig(Words.ANALYZER)
+                .setIndexSort(SegmentLayout.ORDER)
+                // A tail becomes exactly one segment, so that segments never overlap in sequence.
+                .setRAMBufferSizeMB(1024)
+                .setCommitOnClose(false)
+                .setUseCompoundFile(true)
+                .setIndexDeletionPolicy(pins)
+                .setMergePolicy(merges)
+                .setMergeScheduler(scheduler)
+                .setMaxFullFlushMergeWaitMillis(0)
+                .setMergedSegmentWarmer(this::segmentOf);
+    }
+
+    CommitData openedAt() {
+        return openedAt;
+    }
+
+    void add(Tail tail) throws IOException {
+        for (var entries = tail.toLucene(); entries.hasNext(); ) {
+            writer.addDocument(entries.next());
+        }
+    }
+
+    /** Flushes what was added, and opens the index as it now is. */
+    DirectoryReader open() throws IOException {
+        return DirectoryReader.open(writer);
+    }
+
+    /** The reader's segments, in sequence order and ready to serve. */
+    List<Segment> segmentsOf(DirectoryReader reader) throws IOException {
+        List<Segment> ready = new ArrayList<>();
+        for (LeafReaderContext leaf : reader.leaves()) {
+            ready.add(segmentOf(leaf.reader()));
+        }
+        return List.copyOf(ready);
+    }
+
+    private Segment segmentOf(LeafReader reader) throws IOException {
+        Segment segment = segments.get(reader);
+        if (segment == null) {
+            segment = new Segment(cache, settings.shard(), (SegmentReader) reader);
+            segments.put(reader, segment);
+            reader.getCoreCacheHelper()
+                    .addClosedListener(_ -> segments.remove(reader).release());
+            segment.warm(settings.index());
+        }
+        return segment;
+    }
+
+    /** Runs one merge among these segments if one is due, and says whether one has finished. See {@link Segment#needed}. */
+    boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis) throws IOException {
+        Map<String, FixedBitSet> needed = new HashMap<>();
+        for (Segment segment : served) {
+            needed.put(segment.name(), segment.needed(floorSeqNo, expiredThroughMillis));
+        }
+        merges.keepOnly(needed);
+        long before = scheduler.finished();
+        writer.maybeMerge();
+        return scheduler.finished() > before;
+    }
+
+    boolean hasUncommittedChanges() {
+        return writer.hasUncommittedChanges();
+    }
+
+    /** Lucene calls {@code data} at the moment that it fixes which segments the commit holds. */
+    void commit(Supplier<CommitData> data) throws IOException {
+        writer.setLiveCommitData(() -> data.get().entries().iterator());
+        writer.commit();
+    }
+
+    Shard.CommitFiles pin() throws IOException {
+        IndexCommit commit = pins.snapshot();
+        List<String> names = List.copyOf(commit.getFileNames());
+        AtomicBoolean closed = new AtomicBoolean();
+        return new Shard.CommitFiles() {
+            @Override
+            public List<String> names() {
+                return names;
+            }
+
+            @Override
+            public void close() {
+                if (closed.compareAndSet(false, true)) {
+                    unpin(commit);
+                }
+            }
+        };
+    }
+
+    private void unpin(IndexCommit commit) {
+        try {
+            pins.release(commit);
+            writer.deleteUnusedFiles();
+        } catch (IOException | AlreadyClosedException e) {
+            LOG.debug("The files of an old commit stay until the shard next commits or opens", e);
+        }
+    }
+
+    void verify() throws IOException {
+        try (Shard.CommitFiles commit = pin()) {
+            files.verify(commit.names());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        IOUtils.close(writer, files);
+    }
+}

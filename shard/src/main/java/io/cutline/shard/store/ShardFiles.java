@@ -1,0 +1,79 @@
+package io.cutline.shard.store;
+
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Set;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.IndexFileNames;
+import org.apache.lucene.index.IndexFormatTooNewException;
+import org.apache.lucene.index.IndexFormatTooOldException;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.util.IOSupplier;
+
+/**
+ * A shard's folder. Lucene writes a dozen files for a segment and then packs them into one. Small ones are kept in memory
+ * until then, so the disk sees three files for a segment, and the process one mapping.
+ */
+final class ShardFiles extends NRTCachingDirectory {
+    private static final long SMALL_MERGE_BYTES = 16 << 20;
+    private static final Set<String> LASTING_EXTENSIONS = Set.of("cfs", "cfe", "si");
+
+    ShardFiles(Directory disk) {
+        super(disk, 0, 0);
+    }
+
+    @Override
+    protected boolean doCacheWrite(String name, IOContext context) {
+        String extension = IndexFileNames.getExtension(name);
+        boolean lasting =
+                name.contains(IndexFileNames.SEGMENTS) || (extension != null && LASTING_EXTENSIONS.contains(extension));
+        return !lasting
+                && (context.mergeInfo() == null || context.mergeInfo().estimatedMergeBytes() <= SMALL_MERGE_BYTES);
+    }
+
+    /** Whether a shard was ever made here. Its first commit comes before any segment, so segments alone mean damage. */
+    boolean holdsShard() throws IOException {
+        return Arrays.stream(listAll())
+                .anyMatch(name -> name.startsWith("_") || name.startsWith(IndexFileNames.SEGMENTS));
+    }
+
+    /** Reads the newest commit against its checksums. */
+    SegmentInfos verifyNewest() throws IOException {
+        SegmentInfos commit = blamingDamage(() -> SegmentInfos.readLatestCommit(this));
+        verify(commit.files(true));
+        return commit;
+    }
+
+    void verify(Collection<String> names) throws IOException {
+        for (String name : names) {
+            blamingDamage(() -> {
+                try (IndexInput file = openInput(name, IOContext.READONCE)) {
+                    return CodecUtil.checksumEntireFile(file);
+                }
+            });
+        }
+    }
+
+    /** Lucene has many words for a damaged or missing file. The caller needs one. */
+    private <T> T blamingDamage(IOSupplier<T> read) throws IOException {
+        try {
+            return read.get();
+        } catch (NoSuchFileException
+                | FileNotFoundException
+                | EOFException
+                | IndexFormatTooOldException
+                | IndexFormatTooNewException
+                | IllegalArgumentException e) {
+            throw new CorruptIndexException("damaged or missing file: " + e.getMessage(), toString(), e);
+        }
+    }
+}

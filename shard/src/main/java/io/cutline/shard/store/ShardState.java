@@ -1,0 +1,141 @@
+package io.cutline.shard.store;
+
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.document.DocumentParser;
+import io.cutline.shard.part.Newest;
+import io.cutline.shard.part.Part;
+import io.cutline.shard.part.Segment;
+import io.cutline.shard.part.Tail;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.index.DirectoryReader;
+
+/**
+ * What a shard holds now. Writes, look-ups and changes of view take its lock, which is never held while writing to disk.
+ * Opening a reader takes no lock.
+ */
+final class ShardState {
+    private final int shard;
+    private final ColumnCache cache;
+    private DocumentParser parser = new DocumentParser(Mapping.EMPTY);
+    private volatile View view;
+    private volatile Progress progress;
+    private volatile boolean closed;
+
+    /** Tails that take no more writes, and where the shard stood after the last of them. */
+    record Frozen(List<Tail> tails, Progress progress) {}
+
+    ShardState(int shard, ColumnCache cache, DirectoryReader lucene, List<Segment> segments, Progress progress) {
+        this.shard = shard;
+        this.cache = cache;
+        this.view = new View(lucene, segments, List.of(new Tail(cache, shard)));
+        this.progress = progress;
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    long tailBytes() {
+        long bytes = 0;
+        for (Tail tail : view.tails()) {
+            bytes += tail.bytes();
+        }
+        return bytes;
+    }
+
+    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
+        requireOpen();
+        if (!mapping.equals(parser.mapping())) {
+            parser = new DocumentParser(mapping);
+        }
+        EntryApplier applier = new EntryApplier(view, parser, progress, stamp);
+        List<WriteResult> results = new ArrayList<>(writes.size());
+        try {
+            for (Write write : writes) {
+                results.add(applier.apply(write));
+            }
+        } finally {
+            // Half an entry must never be read or committed.
+            if (results.size() < writes.size()) {
+                close();
+            }
+        }
+        progress = applier.progress();
+        return results;
+    }
+
+    synchronized Lookup get(String id) throws IOException {
+        requireOpen();
+        return switch (view.newest(id, progress)) {
+            case null -> new Lookup.Missing();
+            case Newest.Row row -> new Lookup.Found(row.version(), row.part().source(row.row()));
+            case Newest.Tombstone tombstone -> new Lookup.Deleted(tombstone.version());
+        };
+    }
+
+    /** The current view, which the caller must release. Empty once the shard is closed. */
+    Optional<View> acquire() {
+        while (!closed) {
+            View current = view;
+            if (current.lucene().tryIncRef()) {
+                return Optional.of(current);
+            }
+        }
+        return Optional.empty();
+    }
+
+    synchronized Frozen freeze() throws IOException {
+        requireOpen();
+        if (view.openTail().bytes() > 0) {
+            List<Tail> tails = new ArrayList<>(view.tails());
+            tails.add(new Tail(cache, shard));
+            view = new View(view.lucene(), view.segments(), List.copyOf(tails));
+        }
+        return new Frozen(view.tails().subList(0, view.tails().size() - 1), progress);
+    }
+
+    /**
+     * Serves these segments in place of the old ones and the frozen tails. Readers of the old view miss later
+     * supersessions, which are all above their numbers.
+     *
+     * @return the old view, for the caller to release
+     */
+    synchronized View publish(DirectoryReader lucene, List<Segment> segments) throws IOException {
+        requireOpen();
+        View old = view;
+        View next = new View(lucene, segments, List.of(old.openTail()));
+        List<Part> leaving = old.parts().stream()
+                .filter(part -> !next.parts().contains(part))
+                .toList();
+        SideTable.carry(
+                leaving,
+                segments.stream()
+                        .filter(segment -> !old.segments().contains(segment))
+                        .toList());
+        view = next;
+        leaving.forEach(Part::release);
+        return old;
+    }
+
+    synchronized void close() {
+        if (!closed) {
+            closed = true;
+            view.parts().forEach(Part::release);
+            view.release();
+        }
+    }
+
+    private void requireOpen() throws IOException {
+        if (closed) {
+            throw new IOException("shard " + shard + " is closed");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.cutline.shard.store;
+
+import io.cutline.shard.part.Segment;
+import io.cutline.shard.part.Tail;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.util.IOUtils;
+
+/** Moves a shard's writes to disk: flushes, merges and commits. Only merges run beside one another. */
+final class Upkeep {
+    private final ShardState state;
+    private final SegmentWriter writer;
+    private final Retention retention;
+    /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
+    private volatile Progress flushed;
+
+    private Progress committed;
+    private List<Segment> served;
+
+    Upkeep(ShardState state, SegmentWriter writer, Retention retention, List<Segment> served) {
+        this.state = state;
+        this.writer = writer;
+        this.retention = retention;
+        this.served = served;
+        this.flushed = state.progress();
+        this.committed = flushed;
+    }
+
+    synchronized void flush() throws IOException {
+        ShardState.Frozen frozen = state.freeze();
+        for (Tail tail : frozen.tails()) {
+            writer.add(tail);
+        }
+        if (!frozen.tails().isEmpty()) {
+            publish();
+        }
+        flushed = frozen.progress();
+    }
+
+    /** Runs one merge if one is due, and says whether it did. */
+    boolean merge() throws IOException {
+        Optional<View> acquired = state.acquire();
+        if (acquired.isEmpty()) {
+            return false;
+        }
+        try {
+            Progress durable = flushed;
+            boolean merged = writer.merge(acquired.get().segments(), floorOf(durable), durable.expiredThroughMillis());
+            if (merged) {
+                publish();
+            }
+            return merged;
+        } finally {
+            acquired.get().release();
+        }
+    }
+
+    synchronized void commit() throws IOException {
+        flush();
+        Progress progress = flushed;
+        if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
+            return;
+        }
+        // A merge may yet slip into this commit. It only removes rows, so the table covers it, but it may have used a
+        // higher floor.
+        long tableFloor = floorOf(progress);
+        String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
+        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table));
+        committed = progress;
+    }
+
+    synchronized void close() throws IOException {
+        writer.close();
+    }
+
+    private long floorOf(Progress progress) {
+        return Math.min(retention.floor(), progress.maxSeqNo());
+    }
+
+    private synchronized void publish() throws IOException {
+        DirectoryReader lucene = writer.open();
+        View old;
+        try {
+            served = writer.segmentsOf(lucene);
+            old = state.publish(lucene, served);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(lucene);
+            throw e;
+        }
+        old.release();
+    }
+}

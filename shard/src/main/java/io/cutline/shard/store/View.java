@@ -1,0 +1,51 @@
+package io.cutline.shard.store;
+
+import io.cutline.shard.part.Newest;
+import io.cutline.shard.part.Part;
+import io.cutline.shard.part.Segment;
+import io.cutline.shard.part.Tail;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.lucene.index.DirectoryReader;
+
+/** The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last tail. */
+record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, List<Part> parts) {
+    View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails) {
+        this(
+                lucene,
+                segments,
+                tails,
+                Stream.<Part>concat(segments.stream(), tails.stream()).toList());
+    }
+
+    Tail openTail() {
+        return tails.getLast();
+    }
+
+    /** The last write to an id, or null if there was none or it is a forgotten delete. */
+    Newest newest(String id, Progress now) throws IOException {
+        for (Part part : parts.reversed()) {
+            switch (part.newest(id)) {
+                case null -> {}
+                // A lease can keep a deleted row for longer than its tombstone.
+                case Newest.Row row -> {
+                    return part.supersessions().isVisible(row.row(), now.maxSeqNo()) ? row : null;
+                }
+                case Newest.Tombstone tombstone -> {
+                    return tombstone.deletedAtMillis() > now.expiredThroughMillis() ? tombstone : null;
+                }
+            }
+        }
+        return null;
+    }
+
+    void release() {
+        try {
+            lucene.decRef();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package io.cutline.shard.store;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Random writes and scans over one schema, with values from small pools so that they meet. */
+final class Draws {
+    static final Mapping MAPPING = new Mapping(List.of(
+            new Mapping.Field("long", FieldType.LONG),
+            new Mapping.Field("key", FieldType.KEYWORD),
+            new Mapping.Field("time", FieldType.DATE),
+            new Mapping.Field("text", FieldType.TEXT),
+            new Mapping.Field("in.int", FieldType.INTEGER),
+            new Mapping.Field("in.double", FieldType.DOUBLE),
+            new Mapping.Field("flag", FieldType.BOOLEAN),
+            new Mapping.Field("unique", FieldType.KEYWORD)));
+    static final List<Column> COLUMNS = Stream.concat(
+                    Column.HIDDEN.stream(), MAPPING.fields().stream().map(Mapping.Field::column))
+            .toList();
+
+    private static final List<Long> EDGES = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 1L << 31, 1L << 40);
+    private static final List<String> WORDS = List.of("Red", "green", "blue", "naïve", "😀", "x-ray", "");
+    private static final List<Op> COMPARISONS = List.of(Op.EQ, Op.NE, Op.LT, Op.LE, Op.GT, Op.GE);
+
+    private final RandomGenerator random;
+    private final int ids;
+    private int written;
+
+    Draws(RandomGenerator random, int ids) {
+        this.random = random;
+        this.ids = ids;
+    }
+
+    String id() {
+        return "id" + random.nextInt(ids);
+    }
+
+    Write write(Model model) {
+        String id = id();
+        Optional<Write.Expected> expected = random.nextInt(8) > 0
+                ? Optional.empty()
+                : Optional.of(model.version(id)
+                        .map(version -> new Write.Expected(
+                                version.seqNo() - random.nextInt(4) / 3, version.term() + random.nextInt(4) / 3))
+                        .orElse(new Write.Expected(0, 1)));
+        return switch (random.nextInt(8)) {
+            case 0 -> new Write.Create(id, source(6));
+            case 1, 2 ->
+                new Write.Update(id, source(2), Optional.of(source(6)).filter(_ -> random.nextBoolean()), expected);
+            case 3, 4 -> new Write.Delete(id, expected);
+            default -> new Write.Index(id, source(7), expected);
+        };
+    }
+
+    /** A spec whose output is every column. */
+    ScanSpec spec() {
+        List<Expr> conjuncts =
+                Stream.generate(this::condition).limit(random.nextInt(3)).toList();
+        List<ScanSpec.Terms> terms =
+                Stream.generate(this::terms).limit(random.nextInt(5) / 2).toList();
+        return new ScanSpec(
+                COLUMNS,
+                Exprs.and(conjuncts),
+                terms,
+                IntStream.range(0, COLUMNS.size()).boxed().toList());
+    }
+
+    SortKey sortKey() {
+        return new SortKey(random.nextInt(COLUMNS.size()), random.nextBoolean(), random.nextBoolean());
+    }
+
+    private byte[] source(int eighthsOfFields) {
+        written++;
+        ObjectNode source = Model.JSON.createObjectNode();
+        for (Mapping.Field field : MAPPING.fields()) {
+            if (random.nextInt(8) < eighthsOfFields) {
+                Object value = random.nextInt(20) == 0 ? null : value(field.column());
+                ObjectNode parent = field.name().startsWith("in.") ? source.withObjectProperty("in") : source;
+                parent.putPOJO(
+                        field.name().replace("in.", ""),
+                        value instanceof Long micros && field.type() == FieldType.DATE
+                                ? (Object) (micros / 1000)
+                                : value);
+            }
+        }
+        if (random.nextInt(40) == 0) {
+            source.put("long", "bad");
+        }
+        return source.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private Object value(Column column) {
+        return switch (column.name()) {
+            case "_id" -> id();
+            case "_seq_no" -> random.nextLong(written + 1);
+            case "long" -> random.nextInt(300) == 0 ? pick(EDGES) : (Long) (random.nextLong(-20, 20) * 1_000_003);
+            case "key" -> random.nextInt(50) == 0 ? pick(WORDS) : "k" + random.nextInt(1 + random.nextInt(200));
+            case "unique" -> "u" + random.nextInt(written + 1);
+            case "time" -> 1000L * (written - random.nextInt(1 + random.nextInt(1 + written)) / 4);
+            case "text" -> pick(WORDS) + " " + pick(WORDS);
+            case "in.double" -> random.nextInt(-4, 5) / (random.nextBoolean() ? 2.0 : -2.0);
+            case "flag" -> random.nextBoolean();
+            default -> random.nextLong(-2, 6);
+        };
+    }
+
+    private ScanSpec.Terms terms() {
+        int position = random.nextInt(COLUMNS.size());
+        Column column = COLUMNS.get(position);
+        List<Object> values = Stream.generate(() -> value(column))
+                .limit(random.nextInt(1 << random.nextInt(1, 9)))
+                .distinct()
+                .toList();
+        return new ScanSpec.Terms(position, Vector.of(column.type(), values));
+    }
+
+    private Expr condition() {
+        int position = random.nextInt(COLUMNS.size());
+        Column column = COLUMNS.get(position);
+        Expr plain = new Expr.Ref(position, column.type());
+        Expr ref =
+                column.type() == Type.INTEGER && random.nextBoolean() ? Exprs.call(Op.CAST, Type.BIGINT, plain) : plain;
+        Supplier<Expr> literal = () -> new Expr.Literal(ref.type(), random.nextInt(30) == 0 ? null : value(column));
+        return switch (random.nextInt(10)) {
+            case 0 -> Exprs.call(Op.NOT, Type.BOOLEAN, condition());
+            case 1 -> Exprs.or(List.of(condition(), condition()));
+            case 2 -> Exprs.call(random.nextBoolean() ? Op.IS_NULL : Op.IS_NOT_NULL, Type.BOOLEAN, ref);
+            case 3 -> Exprs.call(Op.IN, Type.BOOLEAN, ref, literal.get(), literal.get(), literal.get());
+            case 4 -> Exprs.compare(pick(COMPARISONS), literal.get(), ref);
+            case 5, 6 ->
+                switch (column.type()) {
+                    case BOOLEAN -> ref;
+                    case TEXT -> Exprs.call(Op.MATCH, Type.BOOLEAN, ref, literal.get());
+                    default -> Exprs.compare(Op.GE, ref, literal.get());
+                };
+            default -> Exprs.compare(pick(COMPARISONS), ref, literal.get());
+        };
+    }
+
+    private <T> T pick(List<T> values) {
+        return values.get(random.nextInt(values.size()));
+    }
+}

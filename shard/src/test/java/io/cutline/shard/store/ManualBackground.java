@@ -1,0 +1,60 @@
+package io.cutline.shard.store;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A background with no threads, and the clock that goes with it. Nothing happens until the test says so. */
+final class ManualBackground implements Background {
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicLong nanos = new AtomicLong(Long.MAX_VALUE - 30_000_000_000L);
+    private Runnable tick;
+
+    long nanoTime() {
+        return nanos.get();
+    }
+
+    void pass(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            nanos.addAndGet(1_000_000_000);
+            tick.run();
+        }
+    }
+
+    boolean runOne() {
+        Runnable task = tasks.poll();
+        if (task != null) {
+            task.run();
+        }
+        return task != null;
+    }
+
+    void runAll() {
+        boolean ran = true;
+        while (ran) {
+            ran = runOne();
+        }
+    }
+
+    LuceneShardStore store(Limits limits) {
+        return new LuceneShardStore(limits, this::nanoTime, this, folder -> new FaultyDisk(folder, () -> false));
+    }
+
+    @Override
+    public void everySecond(Runnable task) {
+        tick = task;
+    }
+
+    @Override
+    public void flush(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void merge(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void close() {}
+}

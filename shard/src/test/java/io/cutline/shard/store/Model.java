@@ -1,0 +1,159 @@
+package io.cutline.shard.store;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A shard the plain way: every version ever written, in a list. A source that mentions "bad" is refused. */
+final class Model {
+    static final ObjectMapper JSON = new ObjectMapper();
+    static final int SHARD = 3;
+    private static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
+
+    /** {@code source} is null for a delete. */
+    private record State(String id, Version version, ObjectNode source, Mapping mapping, long timeMillis) {}
+
+    private final List<State> history = new ArrayList<>();
+    private final Map<String, State> newest = new HashMap<>();
+    private long clockMillis;
+
+    long maxSeqNo() {
+        return history.size() - 1L;
+    }
+
+    long count() {
+        return newest.values().stream().filter(state -> state.source() != null).count();
+    }
+
+    Optional<Version> version(String id) {
+        return Optional.ofNullable(current(id)).map(State::version);
+    }
+
+    /** Null if there is no document. */
+    ObjectNode source(String id) {
+        return current(id) == null ? null : current(id).source();
+    }
+
+    /** A failure comes without its reason. */
+    List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
+        clockMillis = Math.max(clockMillis, stamp.timeMillis());
+        List<WriteResult> results = new ArrayList<>();
+        for (Write write : writes) {
+            results.add(apply(write, stamp.term(), mapping));
+        }
+        return results;
+    }
+
+    /** Each visible document's columns, in sequence order. */
+    List<List<Object>> rowsAt(long seqNo, List<Column> columns) {
+        Map<String, State> visible = new HashMap<>();
+        history.subList(0, (int) seqNo + 1).forEach(state -> visible.put(state.id(), state));
+        return visible.values().stream()
+                .filter(state -> state.source() != null)
+                .sorted(Comparator.comparingLong(state -> state.version().seqNo()))
+                .map(state ->
+                        columns.stream().map(column -> value(state, column)).toList())
+                .toList();
+    }
+
+    private WriteResult apply(Write write, long term, Mapping mapping) throws IOException {
+        String id = write.id();
+        ObjectNode old = source(id);
+        Optional<Write.Expected> expected = switch (write) {
+            case Write.Index index -> index.expected();
+            case Write.Update update -> update.expected();
+            case Write.Delete delete -> delete.expected();
+            case Write.Create _ -> Optional.empty();
+        };
+        if (write instanceof Write.Update update
+                && old == null
+                && update.upsert().isEmpty()) {
+            return failed(ErrorCode.DOCUMENT_MISSING);
+        }
+        Optional<Write.Expected> actual =
+                version(id).filter(_ -> old != null).map(v -> new Write.Expected(v.seqNo(), v.term()));
+        if ((expected.isPresent() && !expected.equals(actual)) || (write instanceof Write.Create && old != null)) {
+            return failed(ErrorCode.VERSION_CONFLICT);
+        }
+        ObjectNode source = switch (write) {
+            case Write.Index index -> parse(index.source());
+            case Write.Create create -> parse(create.source());
+            case Write.Update update ->
+                old == null ? parse(update.upsert().orElseThrow()) : merge(old.deepCopy(), parse(update.doc()));
+            case Write.Delete _ -> null;
+        };
+        if (source == null && old == null) {
+            return new WriteResult.NothingToDelete(version(id));
+        }
+        if (source != null && source.toString().contains("bad")) {
+            return failed(ErrorCode.BAD_DOCUMENT);
+        }
+        Version version = new Version(
+                history.size(), term, version(id).map(Version::number).orElse(0L) + 1);
+        history.add(new State(id, version, source, mapping, clockMillis));
+        newest.put(id, history.getLast());
+        WriteResult.Effect written = old == null ? WriteResult.Effect.CREATED : WriteResult.Effect.UPDATED;
+        return new WriteResult.Applied(source == null ? WriteResult.Effect.DELETED : written, version);
+    }
+
+    static WriteResult failed(ErrorCode code) {
+        return new WriteResult.Failed(code, "");
+    }
+
+    private State current(String id) {
+        State state = newest.get(id);
+        boolean forgotten =
+                state != null && state.source() == null && clockMillis - state.timeMillis() >= TOMBSTONE_MILLIS;
+        return forgotten ? null : state;
+    }
+
+    private static ObjectNode parse(byte[] source) throws IOException {
+        return (ObjectNode) JSON.readTree(source);
+    }
+
+    private static ObjectNode merge(ObjectNode into, ObjectNode changes) {
+        for (Map.Entry<String, JsonNode> change : changes.properties()) {
+            if (into.get(change.getKey()) instanceof ObjectNode inner && change.getValue() instanceof ObjectNode more) {
+                merge(inner, more);
+            } else {
+                into.set(change.getKey(), change.getValue());
+            }
+        }
+        return into;
+    }
+
+    private static Object value(State state, Column column) {
+        if (Column.HIDDEN.contains(column)) {
+            return List.<Object>of(state.id(), (long) SHARD, state.version().seqNo())
+                    .get(Column.HIDDEN.indexOf(column));
+        }
+        JsonNode node = state.source().at("/" + column.name().replace('.', '/'));
+        if (node.isNull()
+                || node.isMissingNode()
+                || state.mapping().field(column.name()).isEmpty()) {
+            return null;
+        }
+        return switch (column.type()) {
+            case TEXT -> node.textValue();
+            case DOUBLE -> node.doubleValue();
+            case BOOLEAN -> node.booleanValue();
+            case TIMESTAMP -> 1000 * node.longValue();
+            default -> node.longValue();
+        };
+    }
+}
