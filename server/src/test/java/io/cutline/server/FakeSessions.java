@@ -1,0 +1,253 @@
+package io.cutline.server;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.join.Execution;
+import io.cutline.sql.CutReport;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import io.cutline.sql.parse.SqlException;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Sessions that understand a few made-up statements, so that the protocols can be tested alone: {@code rows N},
+ * {@code rows N fail}, {@code echo} (one row of its parameters), {@code block}, {@code BEGIN} and {@code COMMIT}.
+ * Anything else is a syntax error at its second character.
+ */
+public final class FakeSessions implements Sessions {
+    public static final int BATCH_ROWS = 1000;
+
+    public final AtomicInteger openSessions = new AtomicInteger();
+    public final AtomicInteger blocked = new AtomicInteger();
+    public final AtomicInteger openResults = new AtomicInteger();
+    public final AtomicLong rowsMade = new AtomicLong();
+
+    @Override
+    public Session open(Map<String, String> startup) {
+        openSessions.incrementAndGet();
+        return new FakeSession();
+    }
+
+    private record FakePrepared(String text, List<Type> parameterTypes) implements Prepared {
+        @Override
+        public Optional<List<Column>> columns() {
+            if (text.startsWith("echo")) {
+                return Optional.of(parameterTypes.stream()
+                        .map(type -> new Column("p", type))
+                        .toList());
+            }
+            return text.matches("rows.*|block") ? Optional.of(List.of(new Column("n", Type.BIGINT))) : Optional.empty();
+        }
+
+        @Override
+        public boolean isEmpty() {
+            return text.isEmpty();
+        }
+    }
+
+    private final class FakeSession implements Session {
+        private final Map<String, Prepared> statements = new HashMap<>();
+        private final Set<Result> results = new HashSet<>();
+        private volatile CompletableFuture<Void> waiting = new CompletableFuture<>();
+        private Status status = Status.IDLE;
+
+        @Override
+        public Iterator<Result> run(String text) {
+            Iterator<String> each = Arrays.stream(text.split(";"))
+                    .filter(part -> !part.isBlank())
+                    .iterator();
+            return new Iterator<>() {
+                @Override
+                public boolean hasNext() {
+                    return each.hasNext();
+                }
+
+                @Override
+                public Result next() {
+                    return execute(prepare(each.next().strip(), List.of()), List.of());
+                }
+            };
+        }
+
+        @Override
+        public Prepared prepare(String text, List<Type> declared) {
+            if (!text.matches("rows.*|echo.*|block|BEGIN|COMMIT|SET .*|")) {
+                throw new SqlException(ErrorCode.SYNTAX_ERROR, "what?", 1, "try rows");
+            }
+            return new FakePrepared(
+                    text,
+                    declared.stream()
+                            .map(type -> type == null ? Type.TEXT : type)
+                            .toList());
+        }
+
+        @Override
+        public Result execute(Prepared statement, List<Object> values) {
+            FakePrepared fake = (FakePrepared) statement;
+            status = switch (fake.text()) {
+                case "BEGIN" -> Status.IN_TRANSACTION;
+                case "COMMIT" -> Status.IDLE;
+                default -> status;
+            };
+            return new FakeResult(this, fake, values);
+        }
+
+        @Override
+        public void remember(String name, Prepared statement) {
+            statements.put(name, statement);
+        }
+
+        @Override
+        public Prepared recall(String name) {
+            return Optional.ofNullable(statements.get(name))
+                    .orElseThrow(() -> ErrorCode.BAD_REQUEST.error("no statement"));
+        }
+
+        @Override
+        public void forget(String name) {
+            statements.remove(name);
+        }
+
+        @Override
+        public void set(String name, String value) {}
+
+        @Override
+        public Map<String, String> reportedSettings() {
+            return Map.of(
+                    "server_version",
+                    "15.0",
+                    "client_encoding",
+                    "UTF8",
+                    "DateStyle",
+                    "ISO, MDY",
+                    "integer_datetimes",
+                    "on",
+                    "TimeZone",
+                    "UTC");
+        }
+
+        @Override
+        public Status status() {
+            return status;
+        }
+
+        @Override
+        public void fail() {
+            status = status == Status.IDLE ? status : Status.FAILED;
+        }
+
+        @Override
+        public void cancel() {
+            waiting.cancel(false);
+        }
+
+        @Override
+        public void close() {
+            List.copyOf(results).forEach(Result::close);
+            openSessions.decrementAndGet();
+        }
+
+        private void block() {
+            waiting = new CompletableFuture<>();
+            blocked.incrementAndGet();
+            try {
+                waiting.join();
+            } finally {
+                blocked.decrementAndGet();
+            }
+        }
+    }
+
+    private final class FakeResult implements Result {
+        private final FakeSession session;
+        private final FakePrepared statement;
+        private final List<Object> values;
+        private final String[] words;
+        private long made;
+
+        FakeResult(FakeSession session, FakePrepared statement, List<Object> values) {
+            this.session = session;
+            this.statement = statement;
+            this.values = values;
+            words = statement.text().split(" ");
+            session.results.add(this);
+            openResults.incrementAndGet();
+        }
+
+        @Override
+        public Optional<List<Column>> columns() {
+            return statement.columns();
+        }
+
+        @Override
+        public Optional<Batch> next() {
+            if (words[0].equals("block")) {
+                session.block();
+            }
+            if (words[0].equals("echo") && made++ == 0) {
+                return Optional.of(new Batch(
+                        1,
+                        IntStream.range(0, values.size())
+                                .mapToObj(i -> Vector.of(
+                                        statement.parameterTypes().get(i), Collections.singletonList(values.get(i))))
+                                .toList()));
+            }
+            return words[0].equals("rows") ? numbers() : Optional.empty();
+        }
+
+        private Optional<Batch> numbers() {
+            long[] numbers = LongStream.range(made, Math.min(made + BATCH_ROWS, Long.parseLong(words[1])))
+                    .toArray();
+            made += numbers.length;
+            rowsMade.addAndGet(numbers.length);
+            if (numbers.length > 0) {
+                return Optional.of(new Batch(numbers.length, List.of(new LongVector(Type.BIGINT, numbers, null))));
+            }
+            if (words.length > 2) {
+                throw ErrorCode.DIVISION_BY_ZERO.error("division by zero");
+            }
+            return Optional.empty();
+        }
+
+        @Override
+        public String tag(long rowsSent) {
+            return columns().isPresent() ? "SELECT " + rowsSent : words[0];
+        }
+
+        @Override
+        public Optional<CutReport> cut() {
+            return Optional.empty();
+        }
+
+        @Override
+        public Execution.Stats stats() {
+            return new Execution.Stats(0, Map.of(), 0, 0, 0);
+        }
+
+        @Override
+        public void close() {
+            if (session.results.remove(this)) {
+                openResults.decrementAndGet();
+            }
+        }
+    }
+}

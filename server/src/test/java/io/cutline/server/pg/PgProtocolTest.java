@@ -1,0 +1,200 @@
+package io.cutline.server.pg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.server.FakeSessions;
+import io.cutline.server.net.Budget;
+import io.cutline.server.net.Ports;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PgProtocolTest {
+    private final FakeSessions sessions = new FakeSessions();
+    private final Budget budget = new Budget(1 << 20);
+    private final Ports ports = new Ports();
+    private int port;
+    private WireClient client;
+
+    @BeforeEach
+    void listen() throws IOException {
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry());
+        port = ports.listen(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                protocol,
+                Thread.ofVirtual().factory());
+        client = WireClient.connect(port);
+    }
+
+    @AfterEach
+    void nothingIsLeft() throws IOException {
+        client.close();
+        await().until(() -> sessions.openSessions.get() == 0 && budget.usedBytes() == 0);
+        ports.close();
+    }
+
+    @Test
+    void aSimpleQueryRunsItsStatementsUntilOneFails() throws IOException {
+        assertThat(client.query("rows 2; nonsense; rows 1"))
+                .isEqualTo("T D(0) D(1) C(SELECT 2) E(ERROR,42601,2,try rows) Z(I)");
+        assertThat(client.query("rows 1 fail")).isEqualTo("T D(0) E(ERROR,22012) Z(I)");
+        assertThat(client.query(" ")).isEqualTo("I Z(I)");
+        assertThat(sessions.openResults).hasValue(0);
+    }
+
+    @Test
+    void readyReportsTheTransaction() throws IOException {
+        assertThat(client.query("BEGIN")).isEqualTo("C(BEGIN) Z(T)");
+        assertThat(client.send('E', "missing", 0).sync()).isEqualTo("E(ERROR,34000) Z(E)");
+        assertThat(client.query("COMMIT")).isEqualTo("C(COMMIT) Z(I)");
+    }
+
+    @Test
+    void anErrorSkipsToTheNextSync() throws IOException {
+        client.parseAndBind("", "nonsense").send('E', "", 0).send('Q', "rows 1").send('S');
+        client.parseAndBind("", "rows 1").send('D', 'P', "").send('E', "", 0).send('S');
+        assertThat(client.readUntilReady()).isEqualTo("E(ERROR,42601,2,try rows) Z(I)");
+        assertThat(client.readUntilReady()).isEqualTo("1 2 T D(0) C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void portalsAreFetchedSideBySideUntilTheTransactionEnds() throws IOException {
+        client.query("BEGIN");
+        client.parseAndBind("a", "rows 3")
+                .parseAndBind("b", "rows 9")
+                .send('E', "a", 2)
+                .send('E', "b", 1);
+        assertThat(client.sync()).isEqualTo("1 2 1 2 D(0) D(1) s D(0) s Z(T)");
+        client.send('E', "a", 2).send('E', "a", 2).send('E', "b", 1);
+        assertThat(client.sync()).isEqualTo("D(2) C(SELECT 1) C(SELECT 0) D(1) s Z(T)");
+        client.query("COMMIT; BEGIN");
+        assertThat(sessions.openResults).hasValue(0);
+        assertThat(client.send('E', "b", 1).sync()).isEqualTo("E(ERROR,34000) Z(E)");
+    }
+
+    @Test
+    void outsideATransactionSyncClosesPortalsAndFlushDoesNot() throws IOException {
+        client.parseAndBind("", "rows 9").send('E', "", 1).send('H');
+        for (String expected : List.of("1", "2", "D(0)", "s")) {
+            assertThat(client.readMessage()).isEqualTo(expected);
+        }
+        assertThat(client.send('E', "", 1).sync()).isEqualTo("D(1) s Z(I)");
+        assertThat(sessions.openResults).hasValue(0);
+    }
+
+    @Test
+    void declaredParameterTypesAreToldBackAndTheRestInferred() throws IOException {
+        client.send('P', "s", "echo", (short) 4, 1043, 700, 0, 705).send('D', 'S', "s");
+        assertThat(client.sync()).isEqualTo("1 t[1043, 700, 25, 25] T Z(I)");
+        assertThat(client.send('P', "", "echo", (short) 1, 2950).sync()).isEqualTo("E(ERROR,0A000) Z(I)");
+    }
+
+    @Test
+    void aBadBindFailsItsQueryOnly() throws IOException {
+        client.send('P', "s", "echo", (short) 1, 23).sync();
+        short none = 0;
+        short one = 1;
+        assertThat(client.send('B', "", "s", none, none, none).sync()).isEqualTo("E(ERROR,08P01) Z(I)");
+        assertThat(client.send('B', "", "s", one, one, one, 2, one, none).sync())
+                .isEqualTo("E(ERROR,22P03) Z(I)");
+        assertThat(client.send('B', "", "s", none, one, 1, 'x', none).sync()).isEqualTo("E(ERROR,22P02) Z(I)");
+        assertThat(client.send('B', "", "s", none, one, 1, (char) 0xFF, none).sync())
+                .isEqualTo("E(ERROR,22021) Z(I)");
+        assertThat(client.send('B', "", "s", none, one, 99, 'x').sync()).isEqualTo("E(ERROR,08P01) Z(I)");
+        assertThat(client.send('B', "", "s", one, one, one, 4, -7, none)
+                        .send('E', "", 0)
+                        .sync())
+                .isEqualTo("2 D(-7) C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void encryptionIsRefusedAndANewerMinorVersionNegotiatedDown() throws IOException {
+        try (WireClient other = new WireClient(port)) {
+            assertThat(other.greet(80877104).readByte()).isEqualTo('N');
+            assertThat(other.greet(80877103).readByte()).isEqualTo('N');
+            assertThat(other.greet(3 << 16 | 2, "user", "x", "").readUntilReady())
+                    .isEqualTo("v R K Z(I)");
+        }
+    }
+
+    @Test
+    void cancellingNeedsTheSecretAndEndsOneStatement() throws IOException {
+        client.send('Q', "block");
+        await().until(() -> sessions.blocked.get() == 1);
+        cancel(client.key().secret() + 1);
+        assertThat(sessions.blocked).hasValue(1);
+        cancel(client.key().secret());
+        assertThat(client.readUntilReady()).isEqualTo("T E(ERROR,57014) Z(I)");
+        cancel(client.key().secret());
+        assertThat(client.query("rows 1")).isEqualTo("T D(0) C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void aClientThatLeavesCancelsItsQuery() throws IOException {
+        client.send('Q', "block");
+        await().until(() -> sessions.blocked.get() == 1);
+        client.close();
+        await().until(() -> sessions.openResults.get() == 0);
+    }
+
+    @Test
+    void rowsAreMadeOnlyAsFastAsTheyAreRead() throws IOException {
+        client.send('Q', "rows " + Long.MAX_VALUE);
+        long rowsInSocketBuffers = 2_000_000;
+        for (int read = 0; read < 100_000; read++) {
+            client.readMessage();
+        }
+        AtomicLong last = new AtomicLong();
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> last.getAndSet(sessions.rowsMade.get()) == sessions.rowsMade.get());
+        assertThat(sessions.rowsMade).hasValueBetween(99_000, 100_000 + rowsInSocketBuffers);
+    }
+
+    @Test
+    void whatCannotBeFramedEndsItsOwnConnectionOnly() throws IOException {
+        try (WireClient http = new WireClient(port);
+                WireClient unknownType = WireClient.connect(port);
+                WireClient huge = WireClient.connect(port)) {
+            http.raw("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(http.readUntilReady()).isEqualTo("E(FATAL,08P01) EOF");
+            assertThat(unknownType.send('?').readUntilReady()).isEqualTo("E(FATAL,08P01) EOF");
+            assertThat(huge.query("x".repeat(3 << 20))).isEqualTo("E(FATAL,54000) EOF");
+        }
+        assertThat(client.query("rows 0")).isEqualTo("T C(SELECT 0) Z(I)");
+    }
+
+    @Test
+    void randomMessagesNeverCauseAnInternalError() throws IOException {
+        long seed = Long.getLong("seed", System.nanoTime());
+        Random random = new Random(seed);
+        client.send('P', "", "echo", (short) 2, 1700, 1114).sync();
+        for (int i = 0; i < 500; i++) {
+            byte[] body = new byte[random.nextInt(24)];
+            for (int at = 0; at < body.length; at++) {
+                body[at] = (byte) (random.nextInt(4) == 0 ? random.nextInt(256) : random.nextInt(2));
+            }
+            String reply = client.send("PBDECHdcf".charAt(random.nextInt(9)), (Object) body)
+                    .sync();
+            assertThat(reply).as("seed %d", seed).endsWith("Z(I)").doesNotContain("XX000");
+        }
+    }
+
+    private void cancel(int secret) throws IOException {
+        try (WireClient other = new WireClient(port)) {
+            assertThat(other.greet(80877102, client.key().process(), secret).readByte())
+                    .isEqualTo(-1);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package io.cutline.server.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.server.net.Budget;
+import io.cutline.shard.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BulkParserTest {
+    private static final String GOOD = "{\"delete\":{\"_id\":\"next\"}}\n";
+
+    @Test
+    void sourcesAreSlicedAndNotParsed() {
+        assertThat(parse("""
+                {"index":{"_index":"a","_id":7}}\r
+                not even JSON\r
+
+                {"update":{"_id":"u","if_seq_no":3,"if_primary_term":"2"}}
+                { "doc" : {"s":"}é","n":{"x":1.10}} }
+                {"update":{"_id":"v"}}
+                {"upsert":{"b":2},"doc":{}}
+                {"update":{"_id":"w"}}
+                {"doc_as_upsert":true,"doc":{"c":3}}"""))
+                .containsExactly(
+                        "a/7 index not even JSON",
+                        "default/u update {\"s\":\"}é\",\"n\":{\"x\":1.10}} or nothing if Optional[Expected[seqNo=3, term=2]]",
+                        "default/v update {} or {\"b\":2} if Optional.empty",
+                        "default/w update {\"c\":3} or {\"c\":3} if Optional.empty");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{\"index\":{\"_id\":\"\"}}\n{}",
+                "{\"index\":{\"_id\":\"\\ud800\"}}\n{}",
+                "{\"index\":{\"_id\":[1]}}\n{}",
+                "{\"index\":{\"_id\":\"1\",\"routing\":\"r\"}}\n{}",
+                "{\"index\":{\"_id\":\"1\",\"if_seq_no\":1}}\n{}",
+                "{\"index\":{\"_id\":\"1\"\n{\"delete\":{\"_id\":\"a source that looks like an action\"}}",
+                "{\"index\":{},\"delete\":{}}\n{}",
+                "{\"index\":{}}\n",
+                "{\"create\":{\"_id\":\"1\",\"if_seq_no\":1,\"if_primary_term\":1}}\n{}",
+                "{\"delete\":{}}",
+                "{\"delete\":7}",
+                "{\"update\":{\"_id\":\"1\"}}\n{\"script\":\"x\"}",
+                "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":[]}",
+                "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"a\":",
+                "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{}} {}",
+                "{\"update\":{\"_id\":\"1\"}}\n{}"
+            })
+    void aBadItemFailsAlone(String item) {
+        assertThat(parse(GOOD + item + "\n" + GOOD))
+                .containsExactly("default/next delete", "400", "default/next delete");
+    }
+
+    @Test
+    void oversizedIdsAndDocumentsFailAlone() {
+        String longId = "{\"delete\":{\"_id\":\"" + "é".repeat(257) + "\"}}\n";
+        String hugeDocument = "{\"index\":{}}\n" + " ".repeat(Action.MAX_DOCUMENT_BYTES) + "{}\n";
+        assertThat(parse(longId + hugeDocument + GOOD)).containsExactly("400", "413", "default/next delete");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"garbage", "{}", "[]", "{\"upsert\":{}}"})
+    void aLineThatNamesNoActionRefusesTheRequest(String line) {
+        assertThatThrownBy(() -> parse(GOOD + line + "\n" + GOOD))
+                .hasMessageStartingWith("line 2 should name an action");
+    }
+
+    private static List<String> parse(String body) {
+        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare())
+                .stream()
+                .map(item -> switch (item) {
+                    case BulkItem.Valid valid ->
+                        valid.index() + "/" + valid.write().id() + " " + describe(valid);
+                    case BulkItem.Invalid invalid ->
+                        Integer.toString(invalid.failure().code().httpStatus());
+                })
+                .toList();
+    }
+
+    private static String describe(BulkItem.Valid item) {
+        return switch (item.write()) {
+            case Write.Index index -> "index " + text(index.source());
+            case Write.Update update ->
+                "update %s or %s if %s"
+                        .formatted(
+                                text(update.doc()),
+                                update.upsert().map(BulkParserTest::text).orElse("nothing"),
+                                update.expected());
+            case Write.Create _, Write.Delete _ -> item.action().label();
+        };
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+}
