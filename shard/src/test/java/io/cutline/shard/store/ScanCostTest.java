@@ -1,0 +1,155 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a scan touches, and what it keeps in memory. Whether its answers are right is the property test's business. */
+class ScanCostTest {
+    private static final int ROWS = 20_000;
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10, 1000, OneShard.MAX_TERMS})
+    void aTermListVisitsAtMostTwiceItsMatches(int keys) throws IOException {
+        try (OneShard one = loaded()) {
+            ScanSpec spec = OneShard.spec(
+                    Expr.TRUE, OneShard.keys(LongStream.range(0, keys).map(n -> n * ROWS / keys)));
+            assertThat(one.rows(spec, ROWS - 1)).hasSize(keys);
+            assertThat(visited(one, spec, Optional.empty(), _ -> true)).isBetween((long) keys, 2L * keys);
+        }
+    }
+
+    @Test
+    void aLongerListIsRefused() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            ScanSpec spec = OneShard.spec(Expr.TRUE, OneShard.keys(LongStream.rangeClosed(0, OneShard.MAX_TERMS)));
+            assertThatThrownBy(() -> one.store.scanner(OneShard.INDEX, spec))
+                    .isInstanceOfSatisfying(
+                            CutlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_TERMS));
+        }
+    }
+
+    @Test
+    void aRangeSkipsBlocksAndASortStopsAtItsBound() throws IOException {
+        try (OneShard one = loaded()) {
+            ScanSpec few = OneShard.spec(Exprs.compare(Op.LT, OneShard.N, new Expr.Literal(Type.BIGINT, 100L)));
+            assertThat(visited(one, few, Optional.empty(), _ -> true)).isLessThan(200);
+            for (SortKey key : List.of(new SortKey(2, true, true), new SortKey(2, false, false))) {
+                assertThat(visited(one, OneShard.spec(Expr.TRUE), Optional.of(key), new Scans.Top(key, 100)))
+                        .isLessThan(300);
+            }
+        }
+    }
+
+    @Test
+    void aScanThatStopsAfterEachPageGivesEveryRowOnce() throws IOException {
+        try (OneShard one = loaded();
+                ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
+            Scanner scanner = one.store.scanner(OneShard.INDEX, OneShard.spec(Expr.TRUE));
+            List<List<Object>> rows = new ArrayList<>();
+            List<Long> ends = new ArrayList<>(List.of(-1L));
+            for (int page = 0; page < ends.size(); page++) {
+                scanner.scan(reader, ends.getLast(), (batch, through) -> {
+                    rows.addAll(Scans.boxed(batch));
+                    ends.add(through);
+                    return false;
+                });
+            }
+            assertThat(ends).hasSizeGreaterThan(4);
+            assertThat(rows).hasSize(ROWS).isEqualTo(Scans.rows(scanner, reader, -1));
+        }
+    }
+
+    @Test
+    void anEstimateIsNear() throws IOException {
+        try (OneShard one = loaded();
+                ShardReader reader = Scans.open(one.shard, ROWS - 1)) {
+            ScanSpec quarter =
+                    OneShard.spec(Exprs.compare(Op.LT, OneShard.N, new Expr.Literal(Type.BIGINT, ROWS / 4L)));
+            assertThat(one.store.scanner(OneShard.INDEX, quarter).estimate(List.of(reader)))
+                    .isBetween(ROWS / 6L, ROWS / 3L);
+        }
+    }
+
+    @Test
+    void aRowThatIsNotVisibleRaisesNoError() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(0, 5);
+            one.delete(0, 1);
+            one.put(0, 1);
+            Expr quotient = Exprs.call(Op.DIVIDE, Type.BIGINT, OneShard.N, OneShard.N);
+            ScanSpec spec = OneShard.spec(Exprs.compare(Op.LE, quotient, OneShard.N));
+            assertThat(one.rows(spec, 5)).hasSize(4);
+            assertThatThrownBy(() -> one.rows(spec, 6)).isInstanceOf(CutlineException.class);
+        }
+    }
+
+    @Test
+    void uniqueKeywordsStayWithinTheBudget() throws IOException {
+        long budget = 100_000;
+        try (OneShard one = new OneShard(folder, new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
+            for (int from = 0; from < ROWS; from += 2000) {
+                one.put(from, from + 2000);
+                one.settle(1);
+                assertThat(one.rows(OneShard.spec(Expr.TRUE, OneShard.keys(LongStream.of(0, from + 1))), from + 1999))
+                        .hasSize(2);
+                assertThat(one.store.cachedBytes()).isBetween(1L, budget);
+            }
+        }
+    }
+
+    @Test
+    void aDictionaryDoesNotGrowForEverUnderChurn() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            for (int from = 0; from < 2 * ROWS; from += 500) {
+                one.put(from, from + 500);
+                one.delete(from - 500, from);
+                one.settle(30);
+                assertThat(one.rows(OneShard.spec(Expr.TRUE), one.shard.maxSeqNo()))
+                        .hasSize(500);
+                assertThat(one.store.cachedBytes()).isLessThan(1_000_000);
+            }
+        }
+    }
+
+    /** Two segments and a tail. */
+    private OneShard loaded() throws IOException {
+        OneShard one = new OneShard(folder, OneShard.ROOMY);
+        one.put(0, 12_000);
+        one.shard.commit();
+        one.put(12_000, 18_000);
+        one.shard.commit();
+        one.put(18_000, ROWS);
+        return one;
+    }
+
+    private static long visited(OneShard one, ScanSpec spec, Optional<SortKey> first, Scanner.Rows sink) {
+        try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
+            return one.store.scanner(OneShard.INDEX, spec).scanAll(List.of(reader), first, sink);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.lucene.index.CorruptIndexException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a shard keeps, for how long, and what it does about damage. */
+class ShardLifeTest {
+    private static final ScanSpec ALL = OneShard.spec(Expr.TRUE);
+
+    @TempDir
+    Path folder;
+
+    private OneShard one;
+
+    @BeforeEach
+    void open() throws IOException {
+        one = new OneShard(folder, OneShard.ROOMY);
+    }
+
+    @AfterEach
+    void close() {
+        one.close();
+    }
+
+    @Test
+    void historyLastsAMinuteAfterOpeningAndThenTenSeconds() throws IOException {
+        one.put(0, 10);
+        one.settle(59);
+        assertThat(one.rows(ALL, -1)).isEmpty();
+        one.settle(60);
+        one.delete(0, 10);
+        one.settle(10);
+        assertThat(one.rows(ALL, 9)).hasSize(10);
+        one.settle(2);
+        assertThat(one.shard.openReader(9)).isEqualTo(new Shard.Opened.Expired(19));
+    }
+
+    @Test
+    void aLeaseHoldsItsNumberUntilItExpiresOrIsReplaced() throws IOException {
+        one.put(0, 10);
+        one.shard.lease("a", 4, Duration.ofMinutes(10));
+        one.shard.lease("b", 7, Duration.ofMinutes(5));
+        one.delete(0, 10);
+        one.settle(200);
+        assertThat(one.rows(ALL, 4)).hasSize(5);
+        one.shard.lease("a", 19, Duration.ofMinutes(10));
+        one.settle(99);
+        assertThat(one.shard.openReader(4)).isEqualTo(new Shard.Opened.Expired(7));
+        one.settle(1);
+        assertThat(one.shard.openReader(7)).isEqualTo(new Shard.Opened.Expired(19));
+    }
+
+    @Test
+    void aTombstoneLastsTenMinutesAndThenEverythingLeavesTheDisk() throws IOException {
+        one.put(0, 2000);
+        one.delete(0, 2000);
+        one.wallMillis += Duration.ofMinutes(10).toMillis();
+        one.apply(List.of());
+        one.settle(100);
+        assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Deleted(new Version(2000, 1, 2)));
+        one.wallMillis += Duration.ofMinutes(2).toMillis();
+        one.apply(List.of());
+        assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Missing());
+        one.settle(1);
+        assertThat(files()).singleElement().asString().contains("segments_");
+    }
+
+    @Test
+    void aRowThatALeaseKeepsDoesNotOutliveItsTombstone() throws IOException {
+        one.put(0, 1);
+        one.shard.lease("slow", 0, Duration.ofHours(1));
+        one.delete(0, 1);
+        one.wallMillis += Duration.ofMinutes(12).toMillis();
+        one.apply(List.of());
+        one.settle(100);
+        assertThat(one.rows(ALL, 0)).hasSize(1);
+        assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Missing());
+    }
+
+    @Test
+    void theSourceComesBackAsSent() throws IOException {
+        byte[] source = " {\"n\" : 1.0,\n\"z\":\"\\u0041\"} ".getBytes(StandardCharsets.UTF_8);
+        one.apply(List.of(new Write.Create("a", source)));
+        one.settle(1);
+        assertThat(((Lookup.Found) one.shard.get("a")).source()).isEqualTo(source);
+    }
+
+    @Test
+    void committingNothingWritesNothing() throws IOException {
+        one.put(0, 10);
+        one.settle(1);
+        List<Path> before = files();
+        one.settle(100);
+        assertThat(files()).isEqualTo(before).hasSize(4);
+    }
+
+    @Test
+    void anyDamagedOrMissingFileIsFoundOnOpening() throws IOException {
+        one.put(0, 100);
+        one.settle(1);
+        one.shard.close();
+        RandomGenerator random = new SplittableRandom(1);
+        for (Path file : files()) {
+            byte[] good = Files.readAllBytes(file);
+            for (int i = 0; i < 100; i++) {
+                byte[] bad = good.clone();
+                int at = i < 60 ? i : random.nextInt(bad.length);
+                bad[at] ^= (byte) (1 << random.nextInt(8));
+                Files.write(file, i % 10 == 9 ? Arrays.copyOf(good, at) : bad);
+                assertCorrupt("%s at %d".formatted(file, at));
+            }
+            Files.delete(file);
+            assertCorrupt("without " + file);
+            Files.write(file, good);
+        }
+        assertThat(OneShard.open(one.store, folder).count()).isEqualTo(100);
+    }
+
+    @Test
+    void verifyFindsDamageToAnOpenShard() throws IOException {
+        one.put(0, 100);
+        one.settle(1);
+        one.shard.verify();
+        try (FileChannel file = FileChannel.open(folder.resolve("_0.cfs"), StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.wrap(new byte[] {1, 2, 3}), file.size() / 2);
+        }
+        assertThatThrownBy(one.shard::verify).isInstanceOf(CorruptIndexException.class);
+    }
+
+    private void assertCorrupt(String damage) {
+        assertThatThrownBy(() -> OneShard.open(one.store, folder), "%s", damage)
+                .isInstanceOf(CorruptIndexException.class);
+    }
+
+    private List<Path> files() throws IOException {
+        try (Stream<Path> files = Files.list(folder)) {
+            return files.sorted().toList();
+        }
+    }
+}
