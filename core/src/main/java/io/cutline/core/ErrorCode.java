@@ -54,6 +54,8 @@ public enum ErrorCode {
     INVALID_POWER("2201F", 400, "invalid_argument_for_power_function"),
     INVALID_SUBSTRING("22011", 400, "substring_error"),
     DIVISION_BY_ZERO("22012", 400, "division_by_zero"),
+    NEGATIVE_LIMIT("2201W", 400, "invalid_row_count_in_limit_clause"),
+    NEGATIVE_OFFSET("2201X", 400, "invalid_row_count_in_result_offset_clause"),
     OUT_OF_RANGE("22003", 400, "numeric_value_out_of_range"),
     TOO_MANY_ROWS("21000", 400, "cardinality_violation");
 

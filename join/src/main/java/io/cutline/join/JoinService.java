@@ -2,12 +2,17 @@ package io.cutline.join;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.Catalog;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.join.dispatch.Dispatcher;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.worker.Worker;
 import io.cutline.shard.ShardStore;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
 public final class JoinService implements Engine, AutoCloseable {
@@ -15,18 +20,46 @@ public final class JoinService implements Engine, AutoCloseable {
     public record Host(
             Transport transport, Scheduler scheduler, Catalog catalog, LocalShards shards, ShardStore store) {}
 
-    public JoinService(Host host, JoinSettings settings, MeterRegistry meters) {}
+    private final Coordinator coordinator;
+
+    public JoinService(Host host, JoinSettings settings, MeterRegistry meters) {
+        Memory memory = Memory.ofNode(settings.nodeMemoryBytes());
+        Supplier<Memory> accounts = () -> memory.forQuery(settings.queryMemoryBytes());
+        Worker worker = new Worker(
+                host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
+        worker.serve(host.transport());
+        Admission admission = new Admission(settings.maxRunning(), settings.maxQueued());
+        coordinator = new Coordinator(
+                host.transport().self(),
+                settings,
+                new Dispatcher(host.transport(), host.scheduler(), host.catalog()),
+                worker,
+                admission,
+                accounts,
+                meters.counter("cutline.scan.retries"),
+                meters.counter("cutline.scan.hedges"));
+        Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
+        Gauge.builder("cutline.queries.running", admission::running).register(meters);
+        Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
+        Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
+        Gauge.builder("cutline.fragments.held", worker::fragmentsHeld).register(meters);
+    }
 
     @Override
     public Execution start(Query query) {
-        throw ErrorCode.UNSUPPORTED.error("running a plan");
+        return new QueryRun(coordinator, query);
     }
 
     @Override
     public List<String> explain(Query query) {
-        throw ErrorCode.UNSUPPORTED.error("explaining a plan");
+        try (Memory memory = coordinator.accounts().get()) {
+            Scans scans = new Scans(coordinator, query, new Control(), memory);
+            return new Explanation(scans.plan(), query, Optional.empty()).lines();
+        }
     }
 
     @Override
-    public void close() {}
+    public void close() {
+        coordinator.worker().close();
+    }
 }

@@ -1,0 +1,149 @@
+package io.cutline.join;
+
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.ExprPrinter;
+import io.cutline.join.dispatch.Traffic;
+import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.Split;
+import io.cutline.join.strategy.Strategy;
+import io.cutline.join.worker.Fragment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The lines of EXPLAIN: a stage for each table, in an order in which they can run, and then the answer. */
+final class Explanation {
+    private final Strategy strategy;
+    private final Engine.Query query;
+    private final Optional<List<ScanReport>> reports;
+    private final List<List<String>> tableColumns = new ArrayList<>();
+    private final List<String> lines = new ArrayList<>();
+
+    /** @param reports of the scans that ran, for EXPLAIN ANALYZE */
+    Explanation(Strategy strategy, Engine.Query query, Optional<List<ScanReport>> reports) {
+        this.strategy = strategy;
+        this.query = query;
+        this.reports = reports;
+        for (Strategy.Table table : strategy.tables()) {
+            lines.add("Stage " + (tableColumns.size() + 1) + ":");
+            tableColumns.add(flow(table.flow(), "  "));
+        }
+        lines.add("Answer:");
+        flow(strategy.answer(), "  ");
+    }
+
+    List<String> lines() {
+        return lines;
+    }
+
+    /** Gives the names of the flow's columns. */
+    private List<String> flow(Flow flow, String indent) {
+        Split split = new Split(List.of(), flow.steps());
+        List<String> columns = switch (flow.source()) {
+            case Flow.Scan scan -> {
+                split = reportOf(scan).map(report -> report.split).orElseGet(() -> Split.of(flow.steps(), _ -> true));
+                yield scan(scan, indent);
+            }
+            case Flow.Values values -> {
+                lines.add(indent + "Values (" + values.rows().rows() + " rows)");
+                yield IntStream.rangeClosed(1, values.rows().columns().size())
+                        .mapToObj(i -> "column" + i)
+                        .toList();
+            }
+            case Flow.Replay replay -> {
+                lines.add(indent + "Rows of stage " + (replay.table() + 1));
+                yield tableColumns.get(replay.table());
+            }
+            case Flow.Union union -> {
+                lines.add(indent + "Union of:");
+                List<List<String>> inputs = new ArrayList<>();
+                union.inputs().forEach(input -> inputs.add(flow(input, indent + "    ")));
+                yield inputs.getFirst();
+            }
+        };
+        StepText text = new StepText(strategy, tableColumns::get, columns);
+        split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
+        split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
+        return text.columns();
+    }
+
+    private List<String> scan(Flow.Scan scan, String indent) {
+        IndexSettings settings = query.indices().get(scan.index()).settings();
+        List<String> names = scan.spec().columns().stream()
+                .map(column -> scan.index() + "." + column.name())
+                .toList();
+        String estimate = scan.estimate()
+                .map(guess ->
+                        format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
+                .orElse("");
+        lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
+        if (!scan.spec().filter().equals(Expr.TRUE)) {
+            lines.add(indent + "  Filter: " + ExprPrinter.print(scan.spec().filter(), names::get));
+        }
+        for (Fragment.KeyFilter key : scan.keys()) {
+            int source =
+                    strategy.tables().get(key.table()).keys().get(key.key()).column();
+            lines.add(format(
+                    "%s  Keys: %s in %s of stage %d, %s",
+                    indent,
+                    names.get(key.column()),
+                    tableColumns.get(key.table()).get(source),
+                    key.table() + 1,
+                    travel(scan, key, settings.maxTermsCount())));
+        }
+        if (reports.isPresent()) {
+            reportOf(scan).ifPresentOrElse(report -> actual(report, indent), () -> lines.add(indent + "  Never ran"));
+        }
+        return scan.spec().output().stream().map(names::get).toList();
+    }
+
+    private String travel(Flow.Scan scan, Fragment.KeyFilter key, int cap) {
+        Optional<ScanReport> report = reportOf(scan);
+        if (report.isEmpty()) {
+            return format("sent once to each worker, in exact batches of at most %,d", cap);
+        }
+        Integer count = report.get().keys.counts().get(key);
+        return count == null
+                ? "not sent, but checked at the join"
+                : format("keys=%,d in exact batches=%,d", count, Math.ceilDiv(count, cap));
+    }
+
+    private void actual(ScanReport report, String indent) {
+        Traffic traffic = report.traffic();
+        lines.add(format(
+                "%s  Actual: time=%.1f ms, documents visited=%,d, rows returned=%,d, bytes sent=%,d, bytes received=%,d",
+                indent,
+                report.nanos() / 1e6,
+                traffic.docsVisited(),
+                report.rows(),
+                traffic.bytesSent(),
+                traffic.bytesReceived()));
+        Traffic.Slowest slowest = traffic.slowest();
+        lines.add(format(
+                "%s  Requests: %,d, retries=%,d, hedges=%,d, slowest=%.1f ms on %s (shard %d and %d more)",
+                indent,
+                traffic.requests(),
+                traffic.retries(),
+                traffic.hedges(),
+                slowest.nanos() / 1e6,
+                slowest.node(),
+                slowest.firstShard(),
+                slowest.shards() - 1));
+    }
+
+    /** By identity, since a query may scan one index twice in the same way. */
+    @SuppressWarnings("ReferenceEquality")
+    private Optional<ScanReport> reportOf(Flow.Scan scan) {
+        return reports.orElse(List.of()).stream()
+                .filter(report -> report.scan == scan)
+                .findFirst();
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}

@@ -1,0 +1,55 @@
+package io.cutline.join;
+
+import io.cutline.core.data.Batch;
+import io.cutline.join.dispatch.FanOut;
+import io.cutline.join.dispatch.Traffic;
+import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.Split;
+import io.cutline.join.worker.Fragment;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** What one scan of a query did. The query's thread writes it, and any thread may read it. */
+final class ScanReport {
+    /** The key filters that were sent, and how many keys each had. */
+    record Keys(Map<Fragment.KeyFilter, Integer> counts) {
+        long total() {
+            return counts.values().stream().mapToLong(count -> count).sum();
+        }
+    }
+
+    final Flow.Scan scan;
+    final Split split;
+    final Keys keys;
+    private final FanOut fanOut;
+    private final AtomicLong rows = new AtomicLong();
+    private final long startNanos = System.nanoTime();
+    private volatile long endNanos = startNanos;
+
+    ScanReport(Flow.Scan scan, Split split, Keys keys, FanOut fanOut) {
+        this.scan = scan;
+        this.split = split;
+        this.keys = keys;
+        this.fanOut = fanOut;
+    }
+
+    void received(Batch batch) {
+        rows.addAndGet(batch.rows());
+    }
+
+    void ended() {
+        endNanos = System.nanoTime();
+    }
+
+    long rows() {
+        return rows.get();
+    }
+
+    long nanos() {
+        return endNanos - startNanos;
+    }
+
+    Traffic traffic() {
+        return fanOut.traffic();
+    }
+}

@@ -1,0 +1,184 @@
+package io.cutline.join;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Codec;
+import io.cutline.join.dispatch.Dispatcher;
+import io.cutline.join.dispatch.FanOut;
+import io.cutline.join.dispatch.Traffic;
+import io.cutline.join.operator.Context;
+import io.cutline.join.operator.Gathering;
+import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.operator.Sink;
+import io.cutline.join.operator.Step;
+import io.cutline.join.strategy.Binding;
+import io.cutline.join.strategy.Estimate;
+import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.Planner;
+import io.cutline.join.strategy.Split;
+import io.cutline.join.strategy.Strategy;
+import io.cutline.join.worker.Cursor;
+import io.cutline.join.worker.Fragment;
+import io.cutline.join.worker.Packed;
+import io.cutline.join.worker.Sample;
+import io.cutline.join.worker.ScanReply;
+import io.cutline.shard.ScanSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** One query's dealings with the shards: the counts that it plans by, and its scans. */
+final class Scans {
+    /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
+    private static final int SAMPLED_SHARDS = 2;
+
+    private static final long MOST_BYTES_SENT = 1L << 30;
+
+    private final Coordinator coordinator;
+    private final Engine.Query query;
+    private final Control control;
+    private final Memory memory;
+    private final long mostBytesSent;
+    private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
+
+    Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory) {
+        this.coordinator = coordinator;
+        this.query = query;
+        this.control = control;
+        this.memory = memory;
+        mostBytesSent = Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / 4 * 3);
+    }
+
+    Strategy plan() {
+        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        return Planner.plan(query.plan(), new Binding(query.params(), nowMicros), this::estimate);
+    }
+
+    /** Counts on this node's own copies, which takes no round trip. Only a node that has none asks another. */
+    private Estimate estimate(String name, ScanSpec spec) {
+        IndexInfo index = query.indices().get(name);
+        Fragment.Target target = new Fragment.Target(index);
+        IntStream local = index.groups().stream()
+                .filter(group -> group.members().contains(coordinator.self()))
+                .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
+        Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
+        if (sample.shards() == 0) {
+            Fragment fragment = new Fragment(Fragment.Goal.SAMPLE, target, spec, List.of(), Map.of(), List.of());
+            Gathering rows = new Gathering(memory);
+            drain(open(index, allShards(index).limit(SAMPLED_SHARDS), fragment, memory), rows);
+            sample = rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
+        }
+        double scale = (double) index.settings().shards() / sample.shards();
+        // Finding nothing in the sample shows only that there is little in the rest.
+        return new Estimate(sample.matches() * scale + (scale - 1) / 2, sample.documents() * scale);
+    }
+
+    /** Runs a scan and the steps after it, each where it is cheapest, and finishes the sink. */
+    void run(Flow.Scan scan, List<Step> steps, Context context, Sink out) {
+        IndexInfo index = query.indices().get(scan.index());
+        IntFunction<JoinTable> tables = context.tables();
+        Split split = Split.of(steps, table -> tables.apply(table).sizeInBytes() <= mostBytesSent);
+        ScanReport.Keys keys = KeyChoice.choose(scan, tables, index.settings().maxTermsCount(), mostBytesSent);
+        Sink sink = context.open(split.onCoordinator(), out);
+        try (Memory held = memory.part()) {
+            Fragment fragment =
+                    fragment(index, scan.spec(), List.copyOf(keys.counts().keySet()), split.onWorkers(), tables);
+            FanOut fanOut = open(index, allShards(index), fragment, held);
+            ScanReport report = new ScanReport(scan, split, keys, fanOut);
+            reports.add(report);
+            drain(fanOut, rows -> {
+                report.received(rows);
+                return context.emit(rows, sink);
+            });
+            report.ended();
+        }
+        sink.finish();
+    }
+
+    private static Fragment fragment(
+            IndexInfo index,
+            ScanSpec spec,
+            List<Fragment.KeyFilter> keys,
+            List<Step> steps,
+            IntFunction<JoinTable> tables) {
+        Map<Integer, JoinTable> sent = new TreeMap<>();
+        for (Step step : steps) {
+            if (step instanceof Step.Probe probe) {
+                sent.put(probe.table(), tables.apply(probe.table()));
+            }
+        }
+        keys.forEach(key ->
+                sent.computeIfAbsent(key.table(), table -> tables.apply(table).keysOnly()));
+        return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
+    }
+
+    private FanOut open(IndexInfo index, IntStream shards, Fragment fragment, Memory held) {
+        Packed packed = Packed.of(Codec.of(Fragment.class), fragment);
+        held.add(packed.size());
+        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors(index, shards), packed, fragment.shape());
+        return coordinator.dispatcher().open(job, held);
+    }
+
+    private void drain(FanOut fanOut, Sink sink) {
+        try (fanOut;
+                Memory decoded = memory.part()) {
+            boolean wanted = true;
+            while (wanted) {
+                Optional<Packed> page = control.await(fanOut.next());
+                wanted = page.isPresent()
+                        && feed(page.get().unpack(ScanReply.Rows.class).batches(), sink, decoded);
+            }
+        } finally {
+            coordinator.retries().increment((double) fanOut.traffic().retries());
+            coordinator.hedges().increment((double) fanOut.traffic().hedges());
+        }
+    }
+
+    private static boolean feed(List<Batch> page, Sink sink, Memory decoded) {
+        decoded.set(page.stream().mapToLong(Batch::sizeInBytes).sum());
+        for (Batch rows : page) {
+            if (!sink.accept(rows)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static IntStream allShards(IndexInfo index) {
+        return IntStream.range(0, index.settings().shards());
+    }
+
+    private List<Cursor> cursors(IndexInfo index, IntStream shards) {
+        long[] seqNos = query.cut().seqNos(index);
+        return shards.mapToObj(shard -> Cursor.start(shard, seqNos[shard])).toList();
+    }
+
+    List<ScanReport> reports() {
+        return reports;
+    }
+
+    Execution.Stats stats() {
+        Map<String, Long> docsVisited = new TreeMap<>();
+        query.indices().keySet().forEach(index -> docsVisited.put(index, 0L));
+        long keys = 0;
+        long bytes = 0;
+        long retries = 0;
+        long hedges = 0;
+        for (ScanReport report : reports) {
+            Traffic traffic = report.traffic();
+            docsVisited.merge(report.scan.index(), traffic.docsVisited(), Long::sum);
+            keys += report.keys.total();
+            bytes += traffic.bytesSent() + traffic.bytesReceived();
+            retries += traffic.retries();
+            hedges += traffic.hedges();
+        }
+        return new Execution.Stats(keys, docsVisited, bytes, retries, hedges);
+    }
+}

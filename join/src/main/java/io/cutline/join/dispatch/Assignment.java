@@ -1,0 +1,68 @@
+package io.cutline.join.dispatch;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.NodeInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Chooses a copy for each part in turn: the one that would finish it soonest, given what the others already got. */
+final class Assignment {
+    /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
+    private static final double NEW_NODE_NANOS = 4e6;
+
+    private static final double SETBACK_NANOS = 1e12;
+    private static final double SUSPECT_NANOS = 1e13;
+
+    private final Dispatcher dispatcher;
+    private final ClusterState state;
+    private final double nanosPerShard;
+    private final long nowNanos;
+    private final Map<String, Double> busyNanos = new HashMap<>();
+    private final Map<String, List<Part>> partsByNode = new LinkedHashMap<>();
+
+    Assignment(Dispatcher dispatcher, Pace pace) {
+        this.dispatcher = dispatcher;
+        state = dispatcher.catalog.state();
+        nanosPerShard = pace.nanosPerShard();
+        nowNanos = dispatcher.scheduler.nanoTime();
+    }
+
+    /** Says whether any of these nodes could be asked. */
+    boolean add(Part part, List<String> candidates) {
+        String best = null;
+        double least = Double.POSITIVE_INFINITY;
+        for (String node : candidates) {
+            double cost = part.mayAsk(node, nowNanos) ? cost(part, node) : Double.POSITIVE_INFINITY;
+            if (cost < least) {
+                best = node;
+                least = cost;
+            }
+        }
+        if (best == null) {
+            return false;
+        }
+        partsByNode.computeIfAbsent(best, _ -> new ArrayList<>()).add(part);
+        busyNanos.merge(best, part.cursors().size() * nanosPerShard, Double::sum);
+        return true;
+    }
+
+    Map<String, List<Part>> partsByNode() {
+        return partsByNode;
+    }
+
+    private double cost(Part part, String node) {
+        return busyNanos.computeIfAbsent(node, this::startingCost)
+                + (partsByNode.containsKey(node) ? 0 : NEW_NODE_NANOS)
+                + (part.wasSetBackBy(node) ? SETBACK_NANOS : 0);
+    }
+
+    private double startingCost(String node) {
+        Peers.Peer peer = dispatcher.peers.get(node);
+        NodeInfo info = state.nodes().get(node);
+        boolean suspect = peer.isSuspect() || (info != null && !info.up());
+        return peer.waitNanos() + (suspect ? SUSPECT_NANOS : 0);
+    }
+}

@@ -1,0 +1,48 @@
+package io.cutline.join.dispatch;
+
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.ScanRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One request to one node. It is open for as long as its parts' cursors are those that it was sent with. */
+final class Attempt {
+    final String node;
+    final List<Part> parts;
+    final ScanRequest request;
+    final long sentNanos;
+    final CompletableFuture<ScanReply> reply;
+    private Scheduler.Timer timer = () -> {};
+    private boolean open = true;
+
+    Attempt(String node, List<Part> parts, ScanRequest request, long sentNanos, CompletableFuture<ScanReply> reply) {
+        this.node = node;
+        this.parts = parts;
+        this.request = request;
+        this.sentNanos = sentNanos;
+        this.reply = reply;
+        parts.forEach(part -> part.attempts.add(this));
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    void watchBy(Scheduler.Timer next) {
+        timer = next;
+    }
+
+    /** The parts that no later request covers. */
+    List<Part> unhedged() {
+        return parts.stream().filter(part -> part.attempts.getLast() == this).toList();
+    }
+
+    /** From now on its reply is ignored. The worker is told to stop, if it has not. */
+    void close() {
+        open = false;
+        timer.cancel();
+        parts.forEach(part -> part.attempts.remove(this));
+        reply.cancel(false);
+    }
+}

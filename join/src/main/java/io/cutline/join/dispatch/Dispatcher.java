@@ -1,0 +1,68 @@
+package io.cutline.join.dispatch;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.worker.Cursor;
+import io.cutline.join.worker.Packed;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.UUID;
+
+/** Starts the scans of one coordinator, and holds what they learn and share. Thread-safe. */
+public final class Dispatcher {
+    private static final int SHAPES_KEPT = 4096;
+    private static final double HEDGES_PER_REQUEST = 0.1;
+    private static final double MOST_HEDGES_SAVED = 50;
+
+    final Transport transport;
+    final Scheduler scheduler;
+    final Catalog catalog;
+    final Peers peers;
+    private final SequencedMap<Integer, Pace> paces = new LinkedHashMap<>(16, 0.75f, true);
+    private double hedgesSaved = MOST_HEDGES_SAVED;
+
+    public Dispatcher(Transport transport, Scheduler scheduler, Catalog catalog) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        peers = new Peers(transport, scheduler);
+    }
+
+    /**
+     * One fragment to run on some shards.
+     *
+     * @param id never used before, by any node
+     * @param cursors in rising order of shard
+     * @param shape as {@code Fragment.shape} gives it
+     */
+    public record Job(UUID id, IndexInfo index, List<Cursor> cursors, Packed fragment, int shape) {}
+
+    /** @param memory is charged for the pages that have arrived and are not yet taken */
+    public FanOut open(Job job, Memory memory) {
+        return new FanOut(this, job, pace(job.shape()), memory);
+    }
+
+    private synchronized Pace pace(int shape) {
+        if (paces.size() > SHAPES_KEPT) {
+            paces.pollFirstEntry();
+        }
+        return paces.computeIfAbsent(shape, _ -> new Pace());
+    }
+
+    synchronized void earnHedge() {
+        hedgesSaved = Math.min(MOST_HEDGES_SAVED, hedgesSaved + HEDGES_PER_REQUEST);
+    }
+
+    /** The budget keeps hedges from doubling the load of a cluster that is slow because it is overloaded. */
+    synchronized boolean spendHedge() {
+        if (hedgesSaved < 1) {
+            return false;
+        }
+        hedgesSaved--;
+        return true;
+    }
+}

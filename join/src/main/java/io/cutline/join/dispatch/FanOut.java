@@ -1,0 +1,309 @@
+package io.cutline.join.dispatch;
+
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.NoReply;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.worker.Cursor;
+import io.cutline.join.worker.Packed;
+import io.cutline.join.worker.ScanReply;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One scan, spread over the copies of its shards. Any thread may call it.
+ *
+ * <p>Rows arrive exactly once by one rule: taking a page moves its shards' cursors, and closes every other request
+ * that covers any of them. Whatever is then left without a request is asked for again, from its cursor.
+ */
+public final class FanOut implements AutoCloseable {
+    private static final int MOST_PAGES_AHEAD = 2;
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+    private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
+    private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long DEAD_AFTER_NANOS = Duration.ofMillis(3500).toNanos();
+    /** Time allowed for a fragment to travel and be decoded. */
+    private static final long NANOS_PER_BYTE = 50;
+
+    private final Dispatcher dispatcher;
+    private final Dispatcher.Job job;
+    private final Pace pace;
+    private final Memory memory;
+    private final Requests requests;
+    private final Turnstile turnstile = new Turnstile(this::fail);
+    private final List<Part> unfinished = new ArrayList<>();
+    private final Deque<Packed> pages = new ArrayDeque<>();
+    private CompletableFuture<Optional<Packed>> taker;
+    private CutlineException failure;
+    private boolean retryScheduled;
+    private volatile Traffic traffic = Traffic.NONE;
+
+    FanOut(Dispatcher dispatcher, Dispatcher.Job job, Pace pace, Memory memory) {
+        this.dispatcher = dispatcher;
+        this.job = job;
+        this.pace = pace;
+        this.memory = memory.part();
+        requests = new Requests(dispatcher, job);
+        List<GroupInfo> groups = job.index().groups();
+        for (int group = 0; group < groups.size(); group++) {
+            List<Cursor> cursors = within(groups.get(group), job.cursors());
+            if (!cursors.isEmpty()) {
+                unfinished.add(new Part(group, cursors));
+            }
+        }
+    }
+
+    /** The next page's {@code ScanReply.Rows}, or empty at the end. One call at a time. The first starts the scan. */
+    public CompletableFuture<Optional<Packed>> next() {
+        CompletableFuture<Optional<Packed>> page = new CompletableFuture<>();
+        turnstile.execute(() -> {
+            taker = page;
+            advance();
+        });
+        return page;
+    }
+
+    public Traffic traffic() {
+        return traffic;
+    }
+
+    @Override
+    public void close() {
+        turnstile.execute(() -> fail(ErrorCode.CANCELLED.error("the scan was closed")));
+    }
+
+    private void advance() {
+        if (taker != null && (failure != null || !pages.isEmpty() || unfinished.isEmpty())) {
+            Optional<Packed> page = Optional.ofNullable(pages.poll());
+            page.ifPresent(taken -> memory.add(-taken.size()));
+            if (failure == null) {
+                taker.complete(page);
+            } else {
+                taker.completeExceptionally(failure);
+            }
+            taker = null;
+        }
+        if (failure == null && pages.size() < MOST_PAGES_AHEAD) {
+            askForIdleParts();
+        }
+    }
+
+    private void askForIdleParts() {
+        Assignment assignment = new Assignment(dispatcher, pace);
+        List<GroupInfo> groups = currentGroups();
+        for (Part part : unfinished) {
+            if (part.attempts.isEmpty()) {
+                List<String> members = groups.get(part.group).members();
+                if (part.isHopeless(members)) {
+                    throw part.failure(job.index().name());
+                }
+                if (!assignment.add(part, members)) {
+                    retryLater();
+                }
+            }
+        }
+        assignment.partsByNode().forEach((node, parts) -> {
+            dispatcher.earnHedge();
+            send(node, parts);
+        });
+    }
+
+    /** Copies may have moved since the query began. */
+    private List<GroupInfo> currentGroups() {
+        return dispatcher
+                .catalog
+                .state()
+                .index(job.index().name())
+                .filter(index -> index.uuid().equals(job.index().uuid()))
+                .orElse(job.index())
+                .groups();
+    }
+
+    private void retryLater() {
+        if (!retryScheduled) {
+            retryScheduled = true;
+            later(RETRY_PAUSE, () -> {
+                retryScheduled = false;
+                advance();
+            });
+        }
+    }
+
+    private Scheduler.Timer later(Duration delay, Runnable task) {
+        return dispatcher.scheduler.schedule(delay, () -> turnstile.execute(task));
+    }
+
+    private void send(String node, List<Part> parts) {
+        Attempt attempt = requests.send(node, parts);
+        traffic = traffic.sent(attempt.request.fragment().map(Packed::size).orElse(0));
+        attempt.watchBy(later(Duration.ofNanos(FIRST_WATCH_NANOS), () -> watch(attempt)));
+        attempt.reply.whenCompleteAsync((reply, error) -> settle(attempt, reply, error), turnstile);
+    }
+
+    private void settle(Attempt attempt, ScanReply reply, Throwable error) {
+        if (attempt.isOpen()) {
+            try {
+                switch (reply) {
+                    case ScanReply.Page page -> take(attempt, page);
+                    case ScanReply.Forgotten _ -> {
+                        requests.close(attempt);
+                        requests.forgottenBy(attempt.node);
+                    }
+                    case null -> giveUp(attempt, CutlineException.of(error));
+                }
+                advance();
+            } catch (RuntimeException e) {
+                fail(e);
+            }
+        }
+    }
+
+    private void take(Attempt attempt, ScanReply.Page page) {
+        requests.close(attempt);
+        requests.answered(attempt.node, page);
+        measure(attempt, page);
+        memory.add(page.rows().size());
+        pages.add(page.rows());
+        for (Part part : attempt.parts) {
+            GroupInfo group = job.index().groups().get(part.group);
+            if (part.moveTo(within(group, page.remaining()))) {
+                List.copyOf(part.attempts).forEach(rival -> beaten(rival, attempt));
+            }
+            page.refusals().stream()
+                    .filter(refusal -> group.holds(refusal.shard()))
+                    .findFirst()
+                    .ifPresent(refusal -> part.setBack(attempt.node, setback(refusal.reason())));
+        }
+        unfinished.removeIf(part -> part.cursors().isEmpty());
+    }
+
+    private void measure(Attempt attempt, ScanReply.Page page) {
+        List<Cursor> asked = attempt.request.cursors();
+        long tookNanos = age(attempt);
+        var request = new Traffic.Slowest(attempt.node, asked.getFirst().shard(), asked.size(), tookNanos);
+        traffic = traffic.received(page.rows().size(), page.work().docsVisited(), request);
+        Peers.Peer peer = dispatcher.peers.get(attempt.node);
+        peer.heard();
+        if (page.refusals().isEmpty()) {
+            peer.delayed(Math.max(0, tookNanos - page.work().busyNanos()));
+            pace.record(page.work().busyNanos(), asked.size());
+        } else {
+            peer.delayed(tookNanos + FIRST_WATCH_NANOS);
+            traffic = traffic.retried();
+        }
+    }
+
+    private void beaten(Attempt loser, Attempt winner) {
+        requests.abandon(loser);
+        if (loser.sentNanos - winner.sentNanos < 0) {
+            dispatcher.peers.get(loser.node).delayed(age(loser));
+        }
+    }
+
+    private Part.Setback setback(ScanReply.Reason reason) {
+        long nowNanos = dispatcher.scheduler.nanoTime();
+        return switch (reason) {
+            case BEHIND -> new Part.Setback(nowNanos, ErrorCode.UNAVAILABLE, "behind the cut", true);
+            case EXPIRED -> new Part.Setback(nowNanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false);
+            case NO_TRUSTED_COPY -> new Part.Setback(nowNanos, ErrorCode.UNAVAILABLE, "no trusted copy", false);
+        };
+    }
+
+    /** Fails the scan if any copy would have failed alike. Otherwise the request's parts go elsewhere. */
+    private void giveUp(Attempt attempt, CutlineException error) {
+        requests.abandon(attempt);
+        boolean passing = switch (error.code()) {
+            case OVERLOADED, CANCELLED -> true;
+            case UNAVAILABLE, INTERNAL -> false;
+            default -> throw error;
+        };
+        traffic = traffic.retried();
+        Peers.Peer peer = dispatcher.peers.get(attempt.node);
+        boolean outlasted = age(attempt) > TimeUnit.MILLISECONDS.toNanos(attempt.request.timeoutMillis()) * 0.99;
+        if (outlasted && peer.silentNanos() < DEAD_AFTER_NANOS) {
+            requests.timedOut(attempt);
+            return;
+        }
+        if (error instanceof NoReply) {
+            peer.failed();
+        }
+        var setback = new Part.Setback(dispatcher.scheduler.nanoTime(), error.code(), error.getMessage(), passing);
+        attempt.parts.forEach(part -> part.setBack(attempt.node, setback));
+    }
+
+    /** Looks at a request that is taking its time, and again until it ends. */
+    private void watch(Attempt attempt) {
+        if (!attempt.isOpen()) {
+            return;
+        }
+        Peers.Peer peer = dispatcher.peers.get(attempt.node);
+        if (Math.min(age(attempt), peer.silentNanos()) > DEAD_AFTER_NANOS) {
+            giveUp(attempt, new NoReply(attempt.node, "it answers no ping"));
+            advance();
+            return;
+        }
+        peer.ping();
+        hedge(attempt, peer.isSuspect());
+        long pauseNanos = Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS);
+        attempt.watchBy(later(Duration.ofNanos(pauseNanos), () -> watch(attempt)));
+    }
+
+    /** Leaving a suspect node for sound ones is free. Any other hedge must be overdue, and is paid for. */
+    private void hedge(Attempt attempt, boolean suspect) {
+        long patienceNanos = pace.patienceNanos(attempt.request.cursors().size())
+                + NANOS_PER_BYTE * job.fragment().size();
+        if (!suspect && age(attempt) < patienceNanos) {
+            return;
+        }
+        Assignment assignment = new Assignment(dispatcher, pace);
+        List<GroupInfo> groups = currentGroups();
+        attempt.unhedged()
+                .forEach(part -> assignment.add(part, groups.get(part.group).members()));
+        Map<String, List<Part>> hedges = assignment.partsByNode();
+        boolean overdue = age(attempt) >= patienceNanos;
+        boolean paid = !suspect && !hedges.isEmpty() && dispatcher.spendHedge();
+        hedges.forEach((node, parts) -> {
+            boolean sound = !dispatcher.peers.get(node).isSuspect();
+            if (suspect ? sound || (overdue && dispatcher.spendHedge()) : paid && sound) {
+                traffic = traffic.hedged();
+                send(node, parts);
+            }
+        });
+    }
+
+    private void fail(Throwable cause) {
+        if (failure == null) {
+            failure = CutlineException.of(cause);
+            unfinished.forEach(part -> List.copyOf(part.attempts).forEach(requests::abandon));
+            requests.releaseFragment();
+            pages.clear();
+            memory.close();
+            advance();
+        }
+    }
+
+    private long age(Attempt attempt) {
+        return dispatcher.scheduler.nanoTime() - attempt.sentNanos;
+    }
+
+    private static List<Cursor> within(GroupInfo group, List<Cursor> cursors) {
+        List<Cursor> found = new ArrayList<>();
+        for (Cursor cursor : cursors) {
+            if (group.holds(cursor.shard())) {
+                found.add(cursor);
+            }
+        }
+        found.sort(Comparator.comparingInt(Cursor::shard));
+        return found;
+    }
+}

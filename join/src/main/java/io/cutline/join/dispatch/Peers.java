@@ -1,0 +1,118 @@
+package io.cutline.join.dispatch;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.join.worker.WorkerCalls;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** What this node has seen of the workers: how long each keeps a request waiting, and which may be unwell. Thread-safe. */
+final class Peers {
+    private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long PING_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
+    private static final int PINGS_TO_RECOVER = 3;
+    private static final double NANOS_PER_OPEN_REQUEST = 1e6;
+    /** A bad record fades, or a node that is avoided could never clear it. */
+    private static final double FADE_NANOS = 1e9;
+
+    private final Transport transport;
+    private final Scheduler clock;
+    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+
+    Peers(Transport transport, Scheduler clock) {
+        this.transport = transport;
+        this.clock = clock;
+    }
+
+    Peer get(String node) {
+        return peers.computeIfAbsent(node, Peer::new);
+    }
+
+    final class Peer {
+        private final String node;
+        private int openRequests;
+        private double delayNanos;
+        private long measuredNanos = clock.nanoTime();
+        private long heardNanos = measuredNanos;
+        private long pingedNanos = measuredNanos - PING_PAUSE_NANOS;
+        private boolean pinging;
+        private int pingsOwed;
+
+        private Peer(String node) {
+            this.node = node;
+        }
+
+        synchronized void requestOpened() {
+            openRequests++;
+        }
+
+        synchronized void requestClosed() {
+            openRequests--;
+        }
+
+        /** Notes time that a request spent on something other than useful work. */
+        synchronized void delayed(long nanos) {
+            delayNanos = 0.75 * fadedDelayNanos() + 0.25 * nanos;
+            measuredNanos = clock.nanoTime();
+        }
+
+        synchronized void heard() {
+            heardNanos = clock.nanoTime();
+        }
+
+        synchronized void failed() {
+            pingsOwed = PINGS_TO_RECOVER;
+        }
+
+        /** About how long one more request would wait. */
+        synchronized double waitNanos() {
+            return fadedDelayNanos() + openRequests * NANOS_PER_OPEN_REQUEST;
+        }
+
+        synchronized long silentNanos() {
+            return clock.nanoTime() - heardNanos;
+        }
+
+        private double fadedDelayNanos() {
+            return delayNanos * Math.exp((measuredNanos - clock.nanoTime()) / FADE_NANOS);
+        }
+
+        /** A node is suspect from a failed call or a late ping until it answers several pings promptly. Asking sends those. */
+        boolean isSuspect() {
+            boolean suspect;
+            synchronized (this) {
+                suspect = pingsOwed > 0 || (pinging && clock.nanoTime() - pingedNanos > PROMPT_NANOS);
+            }
+            if (suspect) {
+                ping();
+            }
+            return suspect;
+        }
+
+        /** Tells a node that is busy with a long scan from one that is paused or cut off. */
+        void ping() {
+            synchronized (this) {
+                if (pinging || clock.nanoTime() - pingedNanos < PING_PAUSE_NANOS) {
+                    return;
+                }
+                pinging = true;
+                pingedNanos = clock.nanoTime();
+            }
+            transport
+                    .call(node, WorkerCalls.PING, Rpc.Empty.INSTANCE, PING_TIMEOUT)
+                    .whenComplete((_, failure) -> pinged(failure == null));
+        }
+
+        private synchronized void pinged(boolean answered) {
+            pinging = false;
+            if (answered) {
+                heard();
+            }
+            boolean prompt = answered && clock.nanoTime() - pingedNanos <= PROMPT_NANOS;
+            pingsOwed = prompt ? Math.max(0, pingsOwed - 1) : PINGS_TO_RECOVER;
+        }
+    }
+}

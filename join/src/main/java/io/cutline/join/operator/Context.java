@@ -1,0 +1,41 @@
+package io.cutline.join.operator;
+
+import io.cutline.core.data.Batch;
+import java.util.List;
+import java.util.function.IntFunction;
+
+/**
+ * What operators need of the thread that runs them.
+ *
+ * @param checkpoint run every few thousand rows. It throws if the work is cancelled, and lets other queries take a turn
+ * @param tables the driving sides of joins, by number
+ */
+public record Context(Memory memory, Runnable checkpoint, IntFunction<JoinTable> tables) {
+    /** Starts the steps, each feeding the next, and gives the first. */
+    public Sink open(List<Step> steps, Sink last) {
+        Sink sink = last;
+        for (Step step : steps.reversed()) {
+            sink = switch (step) {
+                case Step.Filter filter -> new Filtering(filter, sink);
+                case Step.Project project -> new Projecting(project, sink);
+                case Step.Probe probe -> new Joining(probe, this, sink);
+                case Step.Aggregate aggregate -> new Aggregating(aggregate, this, sink);
+                case Step.Sort sort -> new Sorting(sort, this, sink);
+                case Step.Limit limit -> new Limiting(limit, sink);
+                case Step.GroupLimit limit -> new GroupLimiting(limit, this, sink);
+            };
+        }
+        return sink;
+    }
+
+    /** Hands on rows in batches of the usual size, and says whether more are wanted. */
+    public boolean emit(Batch rows, Sink sink) {
+        for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
+            checkpoint.run();
+            if (!sink.accept(Batches.slice(rows, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+}

@@ -1,0 +1,156 @@
+package io.cutline.join.operator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of a join's driving side, chained by key. Thread-safe.
+ *
+ * <p>The chains travel with the rows, so a worker has the distinct keys without hashing, and in the same order as
+ * every other node. That order is what gives a key batch the same meaning on each copy of a shard.
+ */
+public final class JoinTable {
+    public static final Codec<JoinTable> CODEC = new Codec<>() {
+        private final Codec<Chains> chains = Codec.of(Chains.class);
+
+        @Override
+        public void write(WireOut out, JoinTable table) {
+            chains.write(out, table.chains);
+        }
+
+        @Override
+        public JoinTable read(WireIn in) {
+            return new JoinTable(chains.read(in), null);
+        }
+    };
+
+    /**
+     * @param first for each distinct key, a row that has it. A key that can match nothing is left out
+     * @param next for each row, another with the same key, or -1
+     */
+    record Chains(Batch rows, List<Integer> keys, int[] first, int[] next) {}
+
+    /** A key column. NULL in it equals NULL only if {@code nullsMatch}. */
+    public record Key(int column, boolean nullsMatch) {}
+
+    private final Chains chains;
+    private KeyIndex index;
+
+    private JoinTable(Chains chains, KeyIndex index) {
+        this.chains = chains;
+        this.index = index;
+    }
+
+    /** Chains the rows, and leaves the context's memory charged for the result. */
+    public static JoinTable of(Batch rows, List<Key> keys, Context context) {
+        List<Integer> keyColumns = keys.stream().map(Key::column).toList();
+        Batch keyRows = Batches.columns(rows, keyColumns);
+        context.memory().set(sizeInBytes(rows));
+        KeyIndex index = new KeyIndex(typesOf(keyRows), rows.rows());
+        int[] first = new int[rows.rows()];
+        int[] next = new int[rows.rows()];
+        Arrays.fill(first, -1);
+        Arrays.fill(next, -1);
+        for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
+            context.checkpoint().run();
+            int[] picked = matchable(rows, keys, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS));
+            int[] numbers = index.add(keyRows.gather(picked, picked.length));
+            for (int i = 0; i < picked.length; i++) {
+                next[picked[i]] = first[numbers[i]];
+                first[numbers[i]] = picked[i];
+            }
+        }
+        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, index.size()), next), index);
+    }
+
+    private static int[] matchable(Batch rows, List<Key> keys, int from, int to) {
+        int[] picked = Batches.range(from, to);
+        int count = picked.length;
+        for (Key key : keys) {
+            Vector column = rows.column(key.column());
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                if (key.nullsMatch() || !column.isNull(picked[i])) {
+                    picked[kept++] = picked[i];
+                }
+            }
+            count = kept;
+        }
+        return Arrays.copyOf(picked, count);
+    }
+
+    private static List<Type> typesOf(Batch rows) {
+        return rows.columns().stream().map(Vector::type).toList();
+    }
+
+    public Batch rows() {
+        return chains.rows();
+    }
+
+    /** The number of distinct keys that can match. */
+    public int keyCount() {
+        return chains.first().length;
+    }
+
+    /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */
+    public Vector distinct(int key) {
+        Vector values = rows().column(chains.keys().get(key)).gather(chains.first(), keyCount());
+        if (chains.keys().size() == 1) {
+            return values;
+        }
+        KeyIndex distinct = new KeyIndex(List.of(values.type()), 0);
+        distinct.add(new Batch(values.size(), List.of(values)));
+        return distinct.rows().column(0);
+    }
+
+    /** One row a key, and only the key columns: all that a worker needs if it filters but does not join. */
+    public JoinTable keysOnly() {
+        int[] next = new int[keyCount()];
+        Arrays.fill(next, -1);
+        List<Integer> keys = IntStream.range(0, chains.keys().size()).boxed().toList();
+        return new JoinTable(new Chains(keyRows(), keys, Batches.range(0, keyCount()), next), null);
+    }
+
+    /** With its hash index, whether or not that is built yet. */
+    public long sizeInBytes() {
+        return sizeInBytes(rows());
+    }
+
+    private static long sizeInBytes(Batch rows) {
+        return rows.sizeInBytes() + 48L * rows.rows();
+    }
+
+    /** For each of these keys, the first row that has it, or -1. */
+    int[] firstMatches(Batch keys) {
+        int[] matches = index().find(keys);
+        int[] first = chains.first();
+        for (int i = 0; i < matches.length; i++) {
+            matches[i] = matches[i] < 0 ? -1 : first[matches[i]];
+        }
+        return matches;
+    }
+
+    int nextMatch(int row) {
+        return chains.next()[row];
+    }
+
+    private Batch keyRows() {
+        return Batches.columns(rows(), chains.keys()).gather(chains.first(), keyCount());
+    }
+
+    private synchronized KeyIndex index() {
+        if (index == null) {
+            Batch keyRows = keyRows();
+            index = new KeyIndex(typesOf(keyRows), keyCount());
+            index.add(keyRows);
+        }
+        return index;
+    }
+}

@@ -1,0 +1,23 @@
+package io.cutline.join.operator;
+
+import io.cutline.core.data.Batch;
+
+final class Limiting extends Operator {
+    private long toSkip;
+    private long toTake;
+
+    Limiting(Step.Limit step, Sink next) {
+        super(next);
+        toSkip = step.offset();
+        toTake = step.count();
+    }
+
+    @Override
+    public boolean accept(Batch rows) {
+        int skipped = (int) Math.min(toSkip, rows.rows());
+        int taken = (int) Math.min(toTake, rows.rows() - skipped);
+        toSkip -= skipped;
+        toTake -= taken;
+        return pass(Batches.slice(rows, skipped, skipped + taken)) && toTake > 0;
+    }
+}

@@ -1,0 +1,58 @@
+package io.cutline.join.strategy;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.data.VectorBuilder;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Folding;
+import io.cutline.join.operator.Step;
+import io.cutline.join.plan.Plan;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What differs between runs of one plan. */
+public record Binding(List<Expr.Literal> params, long nowMicros) {
+    Expr bind(Expr expr) {
+        return Folding.fold(Exprs.bind(expr, params, nowMicros));
+    }
+
+    ScanSpec bind(Plan.Scan scan) {
+        return new ScanSpec(scan.columns(), bind(scan.filter()), List.of(), scan.output());
+    }
+
+    Batch bind(Plan.Values values) {
+        List<Vector> columns = new ArrayList<>();
+        for (Type type : values.types()) {
+            VectorBuilder column = new VectorBuilder(type, values.rows().size());
+            values.rows().forEach(row -> column.add(valueOf(row.get(columns.size()))));
+            columns.add(column.build());
+        }
+        return new Batch(values.rows().size(), columns);
+    }
+
+    Step.Limit bind(Expr offset, Expr limit) {
+        return new Step.Limit(
+                count(offset, 0, ErrorCode.NEGATIVE_OFFSET, "OFFSET"),
+                count(limit, Step.ALL, ErrorCode.NEGATIVE_LIMIT, "LIMIT"));
+    }
+
+    private long count(Expr expr, long ifNull, ErrorCode ifNegative, String clause) {
+        long count = valueOf(expr) instanceof Long value ? value : ifNull;
+        if (count < 0) {
+            throw ifNegative.error(clause, " must not be negative");
+        }
+        return count;
+    }
+
+    private Object valueOf(Expr constant) {
+        Expr bound = bind(constant);
+        return bound instanceof Expr.Literal literal
+                ? literal.value()
+                : Evaluator.compile(bound).evaluate(new Batch(1, List.of())).get(0);
+    }
+}

@@ -1,0 +1,35 @@
+package io.cutline.join.strategy;
+
+import io.cutline.core.data.Batch;
+import io.cutline.join.operator.Step;
+import io.cutline.join.worker.Fragment;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Rows from a source, passed through steps. */
+public record Flow(Source source, List<Step> steps) {
+    public sealed interface Source {}
+
+    /** @param keys filters that may be left out, since the joins that they come from compare the real keys */
+    public record Scan(String index, ScanSpec spec, List<Fragment.KeyFilter> keys, Optional<Estimate> estimate)
+            implements Source {}
+
+    public record Values(Batch rows) implements Source {}
+
+    public record Union(List<Flow> inputs) implements Source {}
+
+    /** The rows of a table. */
+    public record Replay(int table) implements Source {}
+
+    Flow(Source source) {
+        this(source, List.of());
+    }
+
+    Flow then(Step step) {
+        List<Step> longer = new ArrayList<>(steps);
+        longer.add(step);
+        return new Flow(source, longer);
+    }
+}

@@ -1,0 +1,154 @@
+package io.cutline.join.strategy;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.Step;
+import io.cutline.join.plan.Plan;
+import io.cutline.join.worker.Fragment;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Turns a plan into flows. The smaller side of each join becomes a table, and its keys a demand on the other. */
+public final class Planner {
+    /** Counts what a scan would match now. */
+    public interface Counts {
+        Estimate of(String index, ScanSpec scan);
+    }
+
+    private final Binding binding;
+    private final Estimates estimates;
+    private final List<Strategy.Table> tables = new ArrayList<>();
+    private final Map<Integer, Integer> sharedTables = new HashMap<>();
+
+    private Planner(Binding binding, Counts counts) {
+        this.binding = binding;
+        estimates = new Estimates(binding, counts);
+    }
+
+    public static Strategy plan(Plan plan, Binding binding, Counts counts) {
+        Planner planner = new Planner(binding, counts);
+        Flow answer = planner.flow(plan, List.of());
+        return new Strategy(planner.tables, answer);
+    }
+
+    private Flow flow(Plan plan, List<Demand> demands) {
+        return switch (plan) {
+            case Plan.Scan scan -> scan(scan, demands);
+            case Plan.Values values -> new Flow(new Flow.Values(binding.bind(values)));
+            case Plan.Filter filter ->
+                flow(filter.input(), demands).then(new Step.Filter(binding.bind(filter.condition())));
+            case Plan.Project project ->
+                flow(project.input(), Demand.through(project, demands))
+                        .then(new Step.Project(
+                                project.columns().stream().map(binding::bind).toList()));
+            case Plan.Join join -> join(join, Demand.toLeft(join, demands), Demand.toRight(join, demands));
+            case Plan.Aggregate aggregate -> aggregate(aggregate, Demand.through(aggregate, demands));
+            case Plan.Sort sort -> sort(sort, demands);
+            case Plan.GroupLimit limit -> groupLimit(limit, Demand.through(limit, demands));
+            case Plan.Shared shared -> shared(shared);
+            case Plan.UnionAll union ->
+                new Flow(new Flow.Union(union.inputs().stream()
+                        .map(input -> flow(input, demands))
+                        .toList()));
+        };
+    }
+
+    private Flow scan(Plan.Scan scan, List<Demand> demands) {
+        List<Fragment.KeyFilter> keys = demands.stream()
+                .map(demand -> new Fragment.KeyFilter(scan.output().get(demand.column()), demand.table(), demand.key()))
+                .toList();
+        return new Flow(new Flow.Scan(scan.index(), binding.bind(scan), keys, estimates.known(scan)));
+    }
+
+    private Flow join(Plan.Join join, List<Demand> onLeft, List<Demand> onRight) {
+        Estimate left = estimates.of(join.left(), onLeft);
+        Estimate right = estimates.of(join.right(), onRight);
+        boolean leftDrives = left.rows() < right.rows();
+        Expr residual = binding.bind(join.residual());
+        List<JoinTable.Key> tableKeys = join.keys().stream()
+                .map(key -> new JoinTable.Key(leftDrives ? key.left() : key.right(), key.nullsMatch()))
+                .toList();
+        List<Integer> probeKeys = join.keys().stream()
+                .map(key -> leftDrives ? key.right() : key.left())
+                .toList();
+
+        Flow driving = leftDrives ? flow(join.left(), onLeft) : rightSide(join, residual, onRight);
+        int table = addTable(driving, (leftDrives ? join.left() : join.right()).types(), tableKeys);
+        List<Type> probeTypes = (leftDrives ? join.right() : join.left()).types();
+        Step.Probe probe = new Step.Probe(table, leftDrives, join.kind(), probeTypes, probeKeys, residual);
+
+        List<Demand> demands = new ArrayList<>(leftDrives ? onRight : onLeft);
+        for (int key = 0; key < probeKeys.size() && !probe.keepsUnmatchedInput(); key++) {
+            demands.add(new Demand(probeKeys.get(key), table, key, leftDrives ? left : right));
+        }
+        return (leftDrives ? rightSide(join, residual, demands) : flow(join.left(), demands)).then(probe);
+    }
+
+    /** A semi or anti join asks only whether a row exists, so repeats need not leave the workers. */
+    private Flow rightSide(Plan.Join join, Expr residual, List<Demand> demands) {
+        Flow flow = flow(join.right(), demands);
+        boolean existence = join.kind() == Plan.Join.Kind.SEMI || join.kind() == Plan.Join.Kind.ANTI;
+        if (!existence || !residual.equals(Expr.TRUE)) {
+            return flow;
+        }
+        return join.keys().isEmpty()
+                ? flow.then(new Step.Limit(0, 1))
+                : distinct(flow, join.right().types());
+    }
+
+    private static Flow distinct(Flow flow, List<Type> types) {
+        List<Integer> all = IntStream.range(0, types.size()).boxed().toList();
+        return all.isEmpty() ? flow : flow.then(new Step.Aggregate(Step.Aggregate.Phase.WHOLE, types, all, List.of()));
+    }
+
+    private Flow aggregate(Plan.Aggregate aggregate, List<Demand> demands) {
+        Flow input = flow(aggregate.input(), demands);
+        List<Type> types = aggregate.input().types();
+        List<AggregateCall> calls = aggregate.calls();
+        // DISTINCT aggregates have no partial state, but if there is no other kind, workers can still drop repeats.
+        boolean repeatsAreIdle = !calls.isEmpty() && calls.stream().allMatch(AggregateCall::distinct);
+        return (repeatsAreIdle ? distinct(input, types) : input)
+                .then(new Step.Aggregate(Step.Aggregate.Phase.WHOLE, types, aggregate.groupBy(), calls));
+    }
+
+    private Flow sort(Plan.Sort sort, List<Demand> demands) {
+        Step.Limit limit = binding.bind(sort.offset(), sort.limit());
+        if (limit.count() == 0) {
+            return new Flow(new Flow.Values(Batch.concat(sort.types(), List.of())));
+        }
+        boolean limited = limit.offset() > 0 || limit.count() < Step.ALL;
+        Flow flow = flow(sort.input(), limited ? List.of() : demands);
+        if (!sort.keys().isEmpty()) {
+            flow = flow.then(new Step.Sort(sort.types(), sort.keys(), limit.end()));
+        }
+        return limited ? flow.then(limit) : flow;
+    }
+
+    private Flow groupLimit(Plan.GroupLimit limit, List<Demand> demands) {
+        Flow flow = flow(limit.input(), demands);
+        if (!limit.keys().isEmpty()) {
+            flow = flow.then(new Step.Sort(limit.types(), limit.keys(), Step.ALL));
+        }
+        return flow.then(
+                new Step.GroupLimit(limit.types(), limit.groupBy(), binding.bind(limit.offset(), limit.limit())));
+    }
+
+    private Flow shared(Plan.Shared shared) {
+        if (!sharedTables.containsKey(shared.id())) {
+            sharedTables.put(shared.id(), addTable(flow(shared.input(), List.of()), shared.types(), List.of()));
+        }
+        return new Flow(new Flow.Replay(sharedTables.get(shared.id())));
+    }
+
+    private int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys) {
+        tables.add(new Strategy.Table(flow, types, keys));
+        return tables.size() - 1;
+    }
+}

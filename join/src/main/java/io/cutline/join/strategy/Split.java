@@ -1,0 +1,61 @@
+package io.cutline.join.strategy;
+
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.join.operator.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/** The steps after a scan, divided between the workers and the coordinator so that little travels. */
+public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
+    /**
+     * Workers join only where they can aggregate or limit afterwards. Otherwise joining first would only add to what
+     * they send, and without bound where keys repeat.
+     *
+     * @param broadcastable whether a table is small enough to send to every worker
+     */
+    public static Split of(List<Step> steps, IntPredicate broadcastable) {
+        int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
+        if (rowByRow < steps.size()) {
+            Step next = steps.get(rowByRow);
+            Optional<Step> partial = partial(next);
+            if (partial.isPresent()) {
+                List<Step> onWorkers = new ArrayList<>(steps.subList(0, rowByRow));
+                onWorkers.add(partial.get());
+                List<Step> onCoordinator = new ArrayList<>(steps.subList(rowByRow, steps.size()));
+                if (next instanceof Step.Aggregate aggregate) {
+                    onCoordinator.set(0, aggregate.in(Step.Aggregate.Phase.FINAL));
+                }
+                return new Split(onWorkers, onCoordinator);
+            }
+        }
+        int local = countWhile(steps, Split::isLocal);
+        return new Split(steps.subList(0, local), steps.subList(local, steps.size()));
+    }
+
+    private static int countWhile(List<Step> steps, Predicate<Step> test) {
+        return (int) steps.stream().takeWhile(test).count();
+    }
+
+    private static boolean isLocal(Step step) {
+        return step instanceof Step.Filter || step instanceof Step.Project;
+    }
+
+    private static boolean isSendable(Step step, IntPredicate broadcastable) {
+        return step instanceof Step.Probe probe && !probe.tracksTable() && broadcastable.test(probe.table());
+    }
+
+    /** What may be done to any share of the rows, before the step itself takes all the shares. */
+    private static Optional<Step> partial(Step step) {
+        return switch (step) {
+            case Step.Aggregate aggregate
+            when aggregate.calls().stream().noneMatch(AggregateCall::distinct) ->
+                Optional.of(aggregate.in(Step.Aggregate.Phase.PARTIAL));
+            case Step.Sort sort when sort.keep() < Step.ALL -> Optional.of(sort);
+            case Step.Limit limit when limit.end() < Step.ALL -> Optional.of(new Step.Limit(0, limit.end()));
+            default -> Optional.empty();
+        };
+    }
+}

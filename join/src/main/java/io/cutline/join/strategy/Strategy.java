@@ -1,0 +1,10 @@
+package io.cutline.join.strategy;
+
+import io.cutline.core.data.Type;
+import io.cutline.join.operator.JoinTable;
+import java.util.List;
+
+/** How a plan will run. A table is filled when a flow first needs it, and is known by its position here. */
+public record Strategy(List<Table> tables, Flow answer) {
+    public record Table(Flow flow, List<Type> types, List<JoinTable.Key> keys) {}
+}

@@ -1,0 +1,83 @@
+package io.cutline.join.worker;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
+import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.Step;
+import io.cutline.shard.ScanSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A scan of one index, and the steps that its rows pass through before they leave the worker.
+ *
+ * @param scan without term lists, which the worker makes from {@code keys}
+ * @param tables those that {@code keys} and {@code steps} name
+ */
+public record Fragment(
+        Goal goal,
+        Target target,
+        ScanSpec scan,
+        List<KeyFilter> keys,
+        Map<Integer, JoinTable> tables,
+        List<Step> steps) {
+
+    public enum Goal {
+        ROWS,
+        /** In place of rows, a {@link Sample} of the scan. */
+        SAMPLE
+    }
+
+    public record Target(UUID index, int epoch, int maxTerms) {
+        public Target(IndexInfo index) {
+            this(index.uuid(), index.epoch(), index.settings().maxTermsCount());
+        }
+    }
+
+    /** Admits the rows whose scan column has one of the values of a table's key. Only one may be longer than the cap. */
+    public record KeyFilter(int column, int table, int key) {}
+
+    /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
+    public int shape() {
+        int shape = Objects.hash(goal.ordinal(), target.index(), scan.columns(), scan.output(), keys);
+        for (JoinTable table : tables.values()) {
+            shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
+        }
+        for (Step step : steps) {
+            shape = 31 * shape + step.getClass().getName().hashCode();
+        }
+        return shape;
+    }
+
+    /** The scan column by which the last step sorts first, if it sorts and that column reaches it unchanged. */
+    Optional<SortKey> firstSortKey() {
+        if (steps.isEmpty() || !(steps.getLast() instanceof Step.Sort sort)) {
+            return Optional.empty();
+        }
+        SortKey key = sort.keys().getFirst();
+        int column = key.column();
+        for (int i = steps.size() - 2; i >= 0 && column >= 0; i--) {
+            column = inputColumn(steps.get(i), column);
+        }
+        return column < 0
+                ? Optional.empty()
+                : Optional.of(new SortKey(scan.output().get(column), key.descending(), key.nullsFirst()));
+    }
+
+    /** The input column that an output column copies, or a negative number. */
+    private int inputColumn(Step step, int column) {
+        return switch (step) {
+            case Step.Filter _ -> column;
+            case Step.Project project -> project.columns().get(column) instanceof Expr.Ref ref ? ref.index() : -1;
+            case Step.Probe probe
+            when probe.tableIsLeft() ->
+                column - tables.get(probe.table()).rows().columns().size();
+            case Step.Probe probe -> column < probe.types().size() ? column : -1;
+            default -> -1;
+        };
+    }
+}

@@ -1,0 +1,119 @@
+package io.cutline.join.worker;
+
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.value.Values;
+import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.Memory;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+
+/** A fragment made ready on this node. Requests and their threads share its scanners, its tables and its sort bound. */
+final class OpenFragment {
+    private static final int SCANNERS_KEPT = 32;
+
+    private final Fragment fragment;
+    private final Memory memory;
+    private final ShardStore store;
+    private final Optional<SortKey> firstSortKey;
+    private final List<ScanSpec.Terms> terms = new ArrayList<>();
+    private final SequencedMap<Integer, Scanner> scanners = new LinkedHashMap<>();
+    private final AtomicReference<Object> bound = new AtomicReference<>();
+
+    OpenFragment(Packed packed, Memory memory, ShardStore store) {
+        // Decoded strings take several times their encoding, and the charge must come before they do.
+        memory.set(4L * packed.size());
+        fragment = packed.unpack(Fragment.class);
+        memory.set(packed.size()
+                + fragment.tables().values().stream()
+                        .mapToLong(JoinTable::sizeInBytes)
+                        .sum());
+        this.memory = memory;
+        this.store = store;
+        firstSortKey = fragment.firstSortKey();
+        for (Fragment.KeyFilter filter : fragment.keys()) {
+            Vector values = fragment.tables().get(filter.table()).distinct(filter.key());
+            Type type = fragment.scan().columns().get(filter.column()).type();
+            terms.add(new ScanSpec.Terms(filter.column(), narrow(values, type)));
+        }
+    }
+
+    /** The join may compare a column after widening it. Keys that the column's own type cannot hold match nothing. */
+    private static Vector narrow(Vector values, Type type) {
+        if (values.type() == type) {
+            return values;
+        }
+        long[] fitting = Arrays.stream(((LongVector) values).values())
+                .filter(value -> type != Type.INTEGER || value == (int) value)
+                .toArray();
+        return new LongVector(type, fitting, null);
+    }
+
+    Fragment fragment() {
+        return fragment;
+    }
+
+    Memory memory() {
+        return memory;
+    }
+
+    Optional<SortKey> firstSortKey() {
+        return firstSortKey;
+    }
+
+    int batchCount() {
+        int longest =
+                terms.stream().mapToInt(list -> list.values().size()).max().orElse(0);
+        return Math.max(1, Math.ceilDiv(longest, fragment.target().maxTerms()));
+    }
+
+    /** Each key is in exactly one batch: a dropped key would lose rows, and a repeated one would double them. */
+    synchronized Scanner scanner(int batch) {
+        if (!scanners.containsKey(batch)) {
+            ScanSpec scan = fragment.scan();
+            List<ScanSpec.Terms> lists =
+                    terms.stream().map(list -> batchOf(list, batch)).toList();
+            ScanSpec spec = new ScanSpec(scan.columns(), scan.filter(), lists, scan.output());
+            if (scanners.size() == SCANNERS_KEPT) {
+                scanners.pollFirstEntry();
+            }
+            scanners.put(batch, store.scanner(fragment.target().index(), spec));
+        }
+        return scanners.get(batch);
+    }
+
+    private ScanSpec.Terms batchOf(ScanSpec.Terms list, int batch) {
+        int cap = fragment.target().maxTerms();
+        if (list.values().size() <= cap) {
+            return list;
+        }
+        int from = batch * cap;
+        int[] picked = IntStream.range(from, from + Math.min(cap, list.values().size() - from))
+                .toArray();
+        return new ScanSpec.Terms(list.column(), list.values().gather(picked, picked.length));
+    }
+
+    /**
+     * The tightest bound that any sort of this fragment has reached. Enough better rows exist at the cut, so it holds
+     * even if the sort that found them is thrown away.
+     */
+    Object tighten(Object offered) {
+        if (offered == null || firstSortKey.isEmpty()) {
+            return bound.get();
+        }
+        boolean descending = firstSortKey.get().descending();
+        return bound.updateAndGet(
+                known -> known == null || (Values.compare(offered, known) > 0) == descending ? offered : known);
+    }
+}

@@ -1,0 +1,33 @@
+package io.cutline.join.worker;
+
+import io.cutline.core.data.Batch;
+import java.util.List;
+
+/** A worker's answer. An error in the query, such as a division by zero, fails the call instead. */
+public sealed interface ScanReply {
+    /**
+     * Exactly the result for what lies between the request's cursors and {@code remaining}.
+     *
+     * @param rows a {@link Rows}
+     * @param remaining has no cursor for a shard that is finished, and an unchanged one for a shard that is refused. If
+     *     it is not empty, the worker keeps the fragment
+     * @param overflowed whether the result is too large to read out of order
+     */
+    record Page(Packed rows, List<Cursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
+            implements ScanReply {}
+
+    /** The request left out a fragment that the worker no longer has. */
+    record Forgotten() implements ScanReply {}
+
+    record Rows(List<Batch> batches) {}
+
+    record Work(long docsVisited, long busyNanos) {}
+
+    record Refusal(int shard, Reason reason) {}
+
+    enum Reason {
+        BEHIND,
+        EXPIRED,
+        NO_TRUSTED_COPY
+    }
+}

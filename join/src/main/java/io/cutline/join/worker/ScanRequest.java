@@ -1,0 +1,16 @@
+package io.cutline.join.worker;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * Asks for the next page from some shards.
+ *
+ * @param scan names the fragment for as long as its scan lasts
+ * @param fragment left out once the worker has said that it keeps it
+ * @param ordered whether to read in order of sequence number, which is slower but can stop anywhere
+ * @param timeoutMillis after this long nobody is waiting
+ */
+public record ScanRequest(
+        UUID scan, Optional<Packed> fragment, List<Cursor> cursors, boolean ordered, long timeoutMillis) {}

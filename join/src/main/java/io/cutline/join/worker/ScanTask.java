@@ -1,0 +1,134 @@
+package io.cutline.join.worker;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Codec;
+import io.cutline.join.operator.Context;
+import io.cutline.join.operator.Memory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Makes one page. It starts on one thread, and spreads over the node's cores only if it turns out to be long. It ends
+ * after a page's worth of rows or about a second, so that little is lost with the node.
+ */
+final class ScanTask {
+    private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final ScanRequest request;
+    private final OpenFragment fragment;
+    private final Cores cores;
+    private final long pageBytes;
+    private final Memory memory;
+    private final BooleanSupplier abandoned;
+    private final long startNanos;
+
+    private final Deque<Slice> waiting = new ArrayDeque<>();
+    private final List<Batch> rows = new ArrayList<>();
+    private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
+    private long rowBytes;
+    private long docsVisited;
+    private boolean begun;
+    private boolean overflowed;
+    private volatile Throwable failure;
+
+    ScanTask(ScanRequest request, OpenFragment fragment, Cores cores, long pageBytes, BooleanSupplier abandoned) {
+        this.request = request;
+        this.fragment = fragment;
+        this.cores = cores;
+        this.pageBytes = pageBytes;
+        this.abandoned = abandoned;
+        memory = fragment.memory().part();
+        startNanos = System.nanoTime();
+    }
+
+    /** @param arrivedNanos when this node began on the request */
+    ScanReply.Page run(Readers readers, long arrivedNanos) {
+        try (memory) {
+            waiting.addAll(Slice.of(readers.opened(), fragment.batchCount() > 1 ? cores.count() : 1));
+            work(false);
+            // The readers must outlive every thread, so this waits after a failure too.
+            helpers.forEach(CompletableFuture::join);
+            if (failure != null) {
+                throw CutlineException.of(failure);
+            }
+            List<Cursor> remaining = new ArrayList<>(readers.unopened());
+            waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
+            Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows));
+            ScanReply.Work work = new ScanReply.Work(docsVisited, System.nanoTime() - arrivedNanos);
+            return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, work);
+        }
+    }
+
+    private void work(boolean helper) {
+        try (Cores.Turn turn = cores.new Turn(helper)) {
+            for (Slice slice = take(); slice != null; slice = take()) {
+                Context context = new Context(
+                        memory.part(),
+                        () -> checkpoint(turn),
+                        fragment.fragment().tables()::get);
+                checkpoint(turn);
+                Slice.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
+                add(outcome, context.memory().used());
+                if (!helper && helpers.isEmpty() && System.nanoTime() - startNanos > ALONE_NANOS) {
+                    callHelpers();
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void checkpoint(Cores.Turn turn) {
+        turn.renew();
+        boolean late = System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
+        if (late || failure != null || abandoned.getAsBoolean()) {
+            throw ErrorCode.CANCELLED.error("the scan was abandoned");
+        }
+    }
+
+    private synchronized void callHelpers() {
+        for (int i = Math.min(waiting.size(), cores.free()); i > 1; i--) {
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            boolean started = cores.tryRun(() -> {
+                work(true);
+                done.complete(null);
+            });
+            if (started) {
+                helpers.add(done);
+            }
+        }
+    }
+
+    /** The next slice, or null once it is time to reply. */
+    private synchronized Slice take() {
+        boolean enough = overflowed || rowBytes > pageBytes || System.nanoTime() - startNanos > PAGE_NANOS;
+        if (begun && enough) {
+            return null;
+        }
+        begun = true;
+        return waiting.poll();
+    }
+
+    private synchronized void add(Slice.Outcome outcome, long bytes) {
+        rows.addAll(outcome.rows());
+        rowBytes += bytes;
+        docsVisited += outcome.docsVisited();
+        overflowed |= outcome.overflowed();
+        waiting.addAll(Slice.of(outcome.rest(), 1));
+    }
+
+    private synchronized void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+}

@@ -1,0 +1,153 @@
+package io.cutline.join.worker;
+
+import io.cutline.core.data.Batch;
+import io.cutline.join.operator.Context;
+import io.cutline.join.operator.Gathering;
+import io.cutline.join.operator.Sink;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shards that one thread scans together, for one key batch, into one set of operators. */
+record Slice(List<Readers.Position> shards) {
+    private static final long MOST_DOCUMENTS = 2_500_000;
+
+    /**
+     * @param rest what remains of these shards, as a slice of its own
+     * @param overflowed whether a page was too small for the result
+     */
+    record Outcome(List<Batch> rows, List<Readers.Position> rest, long docsVisited, boolean overflowed) {}
+
+    /** Few slices, since shards that are scanned together share their aggregation and their sort. */
+    static List<Slice> of(List<Readers.Position> positions, int leastSlices) {
+        int mostShards = Math.ceilDiv(positions.size(), leastSlices);
+        List<Slice> slices = new ArrayList<>();
+        long documents = 0;
+        for (Readers.Position position : positions) {
+            documents += position.documents();
+            if (slices.isEmpty()
+                    || documents > MOST_DOCUMENTS
+                    || slices.getLast().shards().size() == mostShards
+                    || slices.getLast().batch() != position.cursor().batch()) {
+                slices.add(new Slice(new ArrayList<>()));
+                documents = position.documents();
+            }
+            slices.getLast().shards().add(position);
+        }
+        return slices;
+    }
+
+    private int batch() {
+        return shards.getFirst().cursor().batch();
+    }
+
+    private List<ShardReader> readers() {
+        return shards.stream().map(Readers.Position::reader).toList();
+    }
+
+    Sample sample(Scanner scanner) {
+        return Sample.take(
+                scanner,
+                readers(),
+                shards.stream().mapToLong(Readers.Position::documents).sum());
+    }
+
+    /** Leaves the context's memory charged for the rows. */
+    Outcome run(OpenFragment fragment, Context context, boolean ordered, long pageBytes) {
+        Scanner scanner = fragment.scanner(batch());
+        if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
+            return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
+        }
+        Feed feed = new Feed(fragment, context, pageBytes);
+        return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+    }
+
+    /** All or nothing, since no cursor can say which rows an unordered scan has passed. */
+    private Outcome inAnyOrder(Scanner scanner, Feed feed) {
+        long visited = scanner.scanAll(readers(), feed.fragment.firstSortKey(), feed);
+        if (feed.isFull()) {
+            return new Outcome(List.of(), shards, visited, true);
+        }
+        List<Readers.Position> rest = new ArrayList<>();
+        shards.forEach(shard -> feed.addNextBatch(shard, rest));
+        return new Outcome(feed.finish(), rest, visited, false);
+    }
+
+    private Outcome inOrder(Scanner scanner, Feed feed) {
+        List<Readers.Position> rest = new ArrayList<>();
+        long visited = 0;
+        for (Readers.Position shard : shards) {
+            feed.throughSeqNo = shard.cursor().afterSeqNo();
+            if (feed.wanted && !feed.isFull()) {
+                feed.context.checkpoint().run();
+                visited += scanner.scan(shard.reader(), feed.throughSeqNo, feed);
+            }
+            if (feed.isFull()) {
+                rest.add(shard.at(shard.cursor().after(feed.throughSeqNo)));
+            } else {
+                feed.addNextBatch(shard, rest);
+            }
+        }
+        boolean full = feed.isFull();
+        return new Outcome(feed.finish(), rest, visited, full);
+    }
+
+    /** Takes a scan's rows into the fragment's steps, until those want no more or hold a page's worth. */
+    private static final class Feed implements Scanner.Rows, Scanner.Pages {
+        private final OpenFragment fragment;
+        private final Context context;
+        private final long pageBytes;
+        private final Gathering output;
+        private final Sink first;
+        private boolean wanted = true;
+        private boolean overPage;
+        private long throughSeqNo;
+
+        Feed(OpenFragment fragment, Context context, long pageBytes) {
+            this.fragment = fragment;
+            this.context = context;
+            this.pageBytes = pageBytes;
+            output = new Gathering(context.memory());
+            first = context.open(fragment.fragment().steps(), output);
+        }
+
+        @Override
+        public boolean accept(Batch rows) {
+            context.checkpoint().run();
+            if (rows.rows() > 0) {
+                wanted = first.accept(rows);
+                overPage = context.memory().used() > pageBytes;
+                fragment.tighten(first.bound());
+            }
+            return wanted && !overPage;
+        }
+
+        @Override
+        public boolean accept(Batch rows, long through) {
+            throughSeqNo = through;
+            return accept(rows);
+        }
+
+        @Override
+        public Object bound() {
+            return fragment.tighten(null);
+        }
+
+        boolean isFull() {
+            return wanted && overPage;
+        }
+
+        /** Steps that want no more have reached the query's LIMIT, so later batches are not needed either. */
+        void addNextBatch(Readers.Position shard, List<Readers.Position> rest) {
+            if (wanted && shard.cursor().batch() + 1 < fragment.batchCount()) {
+                rest.add(shard.at(shard.cursor().nextBatch()));
+            }
+        }
+
+        List<Batch> finish() {
+            first.finish();
+            return output.batches();
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package io.cutline.join.worker;
+
+import io.cutline.cluster.data.LocalShards;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.join.operator.Memory;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.ShardStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs fragments on this node's shards, for any coordinator. It holds readers only while it makes a page. */
+public final class Worker implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
+
+    private final LocalShards shards;
+    private final ShardStore store;
+    private final Fragments fragments;
+    private final Cores cores;
+    private final long pageBytes;
+    private final AtomicInteger running = new AtomicInteger();
+
+    /** @param accounts gives each fragment its memory budget */
+    public Worker(
+            LocalShards shards,
+            ShardStore store,
+            Scheduler scheduler,
+            Supplier<Memory> accounts,
+            int cores,
+            long pageBytes) {
+        this.shards = shards;
+        this.store = store;
+        this.cores = new Cores(cores);
+        this.pageBytes = pageBytes;
+        fragments = new Fragments(store, accounts, scheduler::nanoTime);
+        scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
+    }
+
+    public void serve(Transport transport) {
+        transport.serve(WorkerCalls.SCAN, (_, request) -> start(request));
+        transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request));
+        transport.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
+        transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
+            fragments.release(scan);
+            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+        });
+    }
+
+    /** Samples a scan on the caller's thread, from those of these shards that are here. */
+    public Sample sample(Fragment.Target target, ScanSpec scan, List<Cursor> cursors) {
+        try (Readers readers = new Readers()) {
+            readers.open(shards, target, cursors);
+            return readers.opened().isEmpty()
+                    ? Sample.NONE
+                    : new Slice(readers.opened()).sample(store.scanner(target.index(), scan));
+        }
+    }
+
+    public int runningScans() {
+        return running.get();
+    }
+
+    public int fragmentsHeld() {
+        return fragments.size();
+    }
+
+    private CompletableFuture<ScanReply> start(ScanRequest request) {
+        CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+        if (!cores.tryRun(() -> answer(request, reply))) {
+            reply.completeExceptionally(ErrorCode.OVERLOADED.error("every scan thread is busy"));
+        }
+        return reply;
+    }
+
+    private void answer(ScanRequest request, CompletableFuture<ScanReply> reply) {
+        running.incrementAndGet();
+        try {
+            reply.complete(fragments
+                    .enter(request)
+                    .<ScanReply>map(entry -> page(request, entry, reply::isDone))
+                    .orElseGet(ScanReply.Forgotten::new));
+        } catch (RuntimeException | Error e) {
+            CutlineException failure = CutlineException.of(e);
+            if (failure.code() == ErrorCode.INTERNAL) {
+                LOG.warn("A scan failed", failure);
+            }
+            reply.completeExceptionally(failure);
+        } finally {
+            running.decrementAndGet();
+        }
+    }
+
+    private ScanReply.Page page(ScanRequest request, Fragments.Entry entry, BooleanSupplier abandoned) {
+        long arrivedNanos = System.nanoTime();
+        boolean moreToCome = false;
+        try (Readers readers = new Readers()) {
+            OpenFragment fragment = entry.open();
+            readers.open(shards, fragment.fragment().target(), request.cursors());
+            ScanReply.Page page =
+                    new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, arrivedNanos);
+            moreToCome = !page.remaining().isEmpty() && !abandoned.getAsBoolean();
+            return page;
+        } finally {
+            entry.leave(moreToCome);
+        }
+    }
+
+    @Override
+    public void close() {
+        cores.close();
+    }
+}
