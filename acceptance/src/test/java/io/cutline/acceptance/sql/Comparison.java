@@ -1,0 +1,39 @@
+package io.cutline.acceptance.sql;
+
+import java.util.Optional;
+
+/** The two answers to one query. */
+record Comparison(Query query, Answer cutline, Answer postgres) {
+    enum Verdict {
+        SAME_ROWS,
+        SAME_ERROR,
+        /** SQLSTATE 0A000. */
+        REFUSED,
+        WRONG
+    }
+
+    Verdict verdict() {
+        if (cutline instanceof Answer.Failure failure && failure.sqlState().equals("0A000")) {
+            return Verdict.REFUSED;
+        }
+        if (difference().isPresent()) {
+            return Verdict.WRONG;
+        }
+        return cutline instanceof Answer.Rows ? Verdict.SAME_ROWS : Verdict.SAME_ERROR;
+    }
+
+    private Optional<String> difference() {
+        if (cutline instanceof Answer.Rows got && postgres instanceof Answer.Rows expected) {
+            return got.differenceFrom(expected, query.ordered());
+        }
+        boolean sameError = cutline instanceof Answer.Failure got
+                && postgres instanceof Answer.Failure expected
+                && got.sqlState().equals(expected.sqlState());
+        return sameError ? Optional.empty() : Optional.of(cutline + ", expected " + postgres);
+    }
+
+    @Override
+    public String toString() {
+        return query.sql() + "\n  -> " + difference().orElse("both gave " + cutline);
+    }
+}

@@ -1,0 +1,270 @@
+package io.cutline.acceptance.sql;
+
+import io.cutline.acceptance.sql.Term.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Random queries over {@link RandomTables}. Each has exactly one right answer, and PostgreSQL accepts it. */
+final class RandomJoins {
+    /** About the most rows that a join may give, which keeps correlated subqueries over it affordable. */
+    private static final double MAX_ROWS = 4000;
+
+    private final Dice dice;
+    private final RandomTerms terms;
+    private final List<String> definitions = new ArrayList<>();
+    private final List<Relation> named = new ArrayList<>();
+    private int aliases;
+
+    /** A FROM item or a whole query, with a guess at its size. */
+    private record Relation(String sql, List<Term> columns, double rows) {
+        Relation withSql(String text) {
+            return new Relation(text, columns, rows);
+        }
+    }
+
+    private RandomJoins(Dice dice) {
+        this.dice = dice;
+        this.terms = new RandomTerms(dice);
+    }
+
+    static Query next(Dice dice) {
+        return Query.of(new RandomJoins(dice).statement());
+    }
+
+    private String statement() {
+        while (dice.percent(12)) {
+            Relation body = query(0);
+            definitions.add("w" + named.size() + " AS (" + body.sql() + ")");
+            named.add(body.withSql("w" + named.size()));
+        }
+        return (named.isEmpty() ? "" : "WITH " + String.join(", ", definitions) + " ")
+                + query(dice.percent(25) ? 2 : 1).sql();
+    }
+
+    /** Its columns are named c0, c1 and so on. The depth is how far subqueries may still nest. */
+    private Relation query(int depth) {
+        Relation query = select(depth);
+        if (dice.percent(10)) {
+            Relation other = from(0, 1);
+            List<Term> outputs = query.columns().stream()
+                    .map(column -> sameKind(column.kind(), other.columns()))
+                    .toList();
+            query = new Relation(
+                    query.sql() + dice.pick(" UNION ", " UNION ALL ") + "SELECT " + list(outputs) + " FROM "
+                            + other.sql() + where(other.columns(), List.of(), 0),
+                    query.columns(),
+                    query.rows() + other.rows());
+        }
+        return dice.percent(35)
+                ? query.withSql(query.sql() + orderBy(query.columns().size()) + limit())
+                : query;
+    }
+
+    private Term sameKind(Kind kind, List<Term> scope) {
+        Term term = terms.valueLike(kind, scope);
+        return term.kind() == kind ? term : terms.valueLike(kind, List.of());
+    }
+
+    private Relation select(int depth) {
+        Relation from = from(depth, 4);
+        List<Term> scope = from.columns();
+        String tail = " FROM " + from.sql() + where(scope, List.of(), depth);
+        List<Term> outputs = new ArrayList<>();
+        if (dice.percent(40)) {
+            List<Term> keys = dice.percent(25) ? List.of() : dice.several(2, () -> dice.pick(scope));
+            outputs.addAll(keys);
+            outputs.addAll(dice.several(3, () -> terms.aggregate(scope)));
+            tail += keys.isEmpty() ? "" : " GROUP BY " + list(keys);
+            tail += dice.percent(20) ? " HAVING " + terms.test(outputs) : "";
+        } else {
+            outputs.addAll(dice.several(4, () -> output(scope, depth)));
+        }
+        List<Term> columns = new ArrayList<>();
+        List<String> items = new ArrayList<>();
+        for (Term output : outputs) {
+            columns.add(new Term("c" + columns.size(), output.kind()));
+            items.add(output + " AS " + columns.getLast());
+        }
+        return new Relation(
+                "SELECT " + (dice.percent(12) ? "DISTINCT " : "") + list(items) + tail, columns, from.rows());
+    }
+
+    private Term output(List<Term> scope, int depth) {
+        if (depth > 0 && dice.percent(10)) {
+            return dice.percent(60)
+                    ? scalar(scope, depth - 1)
+                    : new Term("(" + quantified(scope, depth - 1) + ")", Kind.BOOLEAN);
+        }
+        return terms.value(scope);
+    }
+
+    /** Orders by every column, so that tied rows are alike. */
+    private String orderBy(int columns) {
+        int first = dice.below(columns);
+        return IntStream.range(0, columns)
+                .mapToObj(i -> (1 + (first + i) % columns)
+                        + dice.pick("", " DESC")
+                        + dice.pick("", "", " NULLS FIRST", " NULLS LAST"))
+                .collect(Collectors.joining(", ", " ORDER BY ", ""));
+    }
+
+    private String limit() {
+        return (dice.percent(75) ? " LIMIT " + dice.below(30) : "")
+                + (dice.percent(20) ? " OFFSET " + dice.below(8) : "");
+    }
+
+    private Relation from(int depth, int mostTables) {
+        Relation joined = source(depth);
+        for (int more = dice.below(mostTables); more > 0; more--) {
+            joined = join(joined, dice.percent(10) ? nestedJoin() : source(depth));
+        }
+        return joined;
+    }
+
+    private Relation nestedJoin() {
+        Relation joined = join(source(0), source(0));
+        return joined.withSql("(" + joined.sql() + ")");
+    }
+
+    private Relation source(int depth) {
+        String alias = "r" + aliases++;
+        Relation source;
+        if (!named.isEmpty() && dice.percent(40)) {
+            source = dice.pick(named);
+        } else if (depth > 0 && dice.percent(15)) {
+            Relation derived = query(depth - 1);
+            source = derived.withSql("(" + derived.sql() + ")");
+        } else {
+            source = table();
+        }
+        return new Relation(
+                source.sql() + " " + alias,
+                source.columns().stream()
+                        .map(column -> column.in(alias + ".#", column.kind()))
+                        .toList(),
+                source.rows());
+    }
+
+    private Relation table() {
+        int table = dice.percent(3) ? 4 : dice.pick(List.of(0, 0, 0, 1, 1, 1, 2, 2, 3));
+        List<Term> columns = List.of(
+                new Term("id", Kind.SMALL),
+                new Term("j", Kind.SMALL),
+                new Term("k", Kind.LARGE),
+                new Term("x", Kind.REAL),
+                new Term("s", Kind.TEXT),
+                new Term("_id", Kind.TEXT),
+                new Term("t", Kind.WORDS),
+                new Term("f", Kind.BOOLEAN),
+                new Term("ts", Kind.TIME));
+        return new Relation(RandomTables.NAMES.get(table), columns, RandomTables.SIZES.get(table));
+    }
+
+    private Relation join(Relation left, Relation right) {
+        List<Term> scope =
+                Stream.concat(left.columns().stream(), right.columns().stream()).toList();
+        String kind =
+                dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN ");
+        double pairs = left.rows() * right.rows();
+        if (pairs < MAX_ROWS && dice.percent(8)) {
+            return new Relation(left.sql() + " CROSS JOIN " + right.sql(), scope, pairs);
+        }
+        List<String> conditions = new ArrayList<>();
+        double rows = pairs;
+        // PostgreSQL runs a full join only on an equality.
+        boolean needsKey = kind.equals(" FULL JOIN ") || dice.percent(88);
+        for (int tries = 0; tries < 20 && (needsKey || rows > MAX_ROWS || dice.percent(12)); tries++) {
+            Term key = terms.value(
+                    dice.percent(85) ? right.columns() : List.of(right.columns().getFirst()));
+            Term other = terms.valueLike(key.kind(), left.columns());
+            if (left.columns().stream().anyMatch(column -> other.sql().contains(column.sql()))) {
+                boolean nullsMatch = !kind.equals(" FULL JOIN ") && dice.percent(6);
+                conditions.add(other + (nullsMatch ? " IS NOT DISTINCT FROM " : " = ") + key);
+                rows /= key.kind() == Kind.BOOLEAN ? 2 : key.sql().contains(".j") ? 10 : 25;
+                needsKey = false;
+            }
+        }
+        if (needsKey || rows > MAX_ROWS) {
+            return join(left, source(0));
+        }
+        while (conditions.isEmpty() || dice.percent(25)) {
+            conditions.add(terms.condition(
+                    () -> dice.percent(50) ? terms.test(scope) : link(right.columns(), left.columns())));
+        }
+        return new Relation(
+                left.sql() + kind + right.sql() + " ON " + String.join(" AND ", conditions),
+                scope,
+                Math.max(rows, Math.max(left.rows(), right.rows())));
+    }
+
+    private String link(List<Term> inner, List<Term> outer) {
+        Term term = terms.value(inner);
+        return terms.compare(term, terms.valueLike(term.kind(), outer).sql());
+    }
+
+    private String where(List<Term> scope, List<Term> outer, int depth) {
+        List<String> conditions = new ArrayList<>();
+        if (!outer.isEmpty() && dice.percent(80)) {
+            Term key = terms.value(scope);
+            conditions.add(key + " = " + terms.valueLike(key.kind(), outer));
+        }
+        if (!outer.isEmpty() && dice.percent(30)) {
+            conditions.add(terms.condition(() -> dice.percent(80) ? link(scope, outer) : terms.test(outer)));
+        }
+        List<Term> visible = Stream.concat(scope.stream(), dice.percent(30) ? outer.stream() : Stream.of())
+                .toList();
+        while (conditions.size() < 3 && dice.percent(conditions.isEmpty() ? 70 : 25)) {
+            conditions.add(terms.condition(
+                    () -> depth > 0 && dice.percent(35) ? subqueryTest(visible, depth - 1) : terms.test(scope)));
+        }
+        return conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions);
+    }
+
+    private String subqueryTest(List<Term> outer, int depth) {
+        if (dice.percent(75)) {
+            return quantified(outer, depth);
+        }
+        Term scalar = scalar(outer, depth);
+        return terms.compare(terms.valueLike(scalar.kind(), outer), scalar.sql());
+    }
+
+    /** [NOT] IN or [NOT] EXISTS. */
+    private String quantified(List<Term> outer, int depth) {
+        Relation from = inner(outer);
+        String not = dice.percent(45) ? "NOT " : "";
+        if (dice.percent(50)) {
+            return not + "EXISTS (SELECT 1 FROM " + from.sql() + where(from.columns(), outer, depth) + ")";
+        }
+        List<Term> values = dice.several(dice.percent(15) ? 2 : 1, () -> terms.value(outer));
+        List<Term> items = values.stream()
+                .map(value -> terms.valueLike(value.kind(), from.columns()))
+                .toList();
+        return "(" + list(values) + ") " + not + "IN (SELECT " + list(items) + " FROM " + from.sql()
+                + where(from.columns(), dice.percent(35) ? outer : List.of(), depth)
+                + (dice.percent(10) ? orderBy(items.size()) + limit() : "") + ")";
+    }
+
+    private Term scalar(List<Term> outer, int depth) {
+        Relation from = inner(outer);
+        String tail = " FROM " + from.sql() + where(from.columns(), dice.percent(70) ? outer : List.of(), depth);
+        Term value = dice.percent(75) ? terms.aggregate(from.columns()) : null;
+        if (value != null) {
+            return value.in("(SELECT #" + tail + ")", value.kind());
+        }
+        Term first = terms.value(from.columns());
+        return first.in("(SELECT #" + tail + orderBy(1) + " LIMIT 1)", first.kind());
+    }
+
+    /** Small enough for PostgreSQL to run once for each outer row. */
+    private Relation inner(List<Term> outer) {
+        Relation from = from(0, dice.percent(25) ? 2 : 1);
+        return from.rows() * outer.size() <= MAX_ROWS * 2 ? from : inner(outer);
+    }
+
+    private static String list(List<?> items) {
+        return items.stream().map(Object::toString).collect(Collectors.joining(", "));
+    }
+}

@@ -1,0 +1,117 @@
+package io.cutline.acceptance.sql;
+
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** A cluster and a PostgreSQL that hold the same tables. One pair serves every test that asks for it. */
+final class Twins implements AutoCloseable {
+    private static final int NODES = 3;
+    private static final int CLIENTS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
+
+    private final Postgres postgres = new Postgres();
+    private final LocalCluster cluster = LocalCluster.ofNodes(NODES).heap("1g").start();
+    private final Indices indices = new Indices(cluster.rest(0));
+    private List<Table> loaded = List.of();
+
+    static final class Shared implements ParameterResolver {
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == Twins.class;
+        }
+
+        @Override
+        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(Twins.class);
+        }
+    }
+
+    Twins() throws IOException, SQLException {}
+
+    Postgres postgres() {
+        return postgres;
+    }
+
+    /** Replaces whatever was loaded before. */
+    void load(List<Table> tables, Layout layout) throws SQLException {
+        for (Table table : loaded) {
+            postgres.drop(table);
+            indices.drop(table);
+        }
+        loaded = tables;
+        for (Table table : tables) {
+            postgres.load(table);
+        }
+        inParallel(tables, table -> {
+            indices.load(table, layout);
+            return table;
+        });
+        cluster.awaitGreen();
+    }
+
+    /** Asks both systems each query, spreading the queries over the nodes. The result is in the queries' order. */
+    List<Comparison> compare(List<Query> queries) {
+        Comparison[] results = new Comparison[queries.size()];
+        AtomicInteger next = new AtomicInteger();
+        inParallel(IntStream.range(0, CLIENTS).boxed().toList(), client -> {
+            try (Connection ours = inUtc(cluster.connect(client % NODES));
+                    Connection theirs = inUtc(postgres.connect())) {
+                awaitLoadedRows(ours);
+                for (int i = next.getAndIncrement(); i < results.length; i = next.getAndIncrement()) {
+                    Query query = queries.get(i);
+                    results[i] = new Comparison(query, query.run(ours), query.run(theirs));
+                }
+                return client;
+            } catch (SQLException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+        return List.of(results);
+    }
+
+    /** A connection's cuts only advance, so after one read of the latest its ordinary reads hold every loaded row. */
+    private void awaitLoadedRows(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET cutline.freshness = latest");
+            statement.execute(loaded.stream()
+                    .map(table -> "SELECT count(*) FROM " + table.name())
+                    .collect(Collectors.joining(" UNION ALL ")));
+            statement.execute("SET cutline.freshness = refresh");
+        }
+    }
+
+    private static Connection inUtc(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET TimeZone = 'UTC'");
+        }
+        return connection;
+    }
+
+    private static <T> void inParallel(List<T> items, UnaryOperator<T> task) {
+        try (ExecutorService threads = Executors.newFixedThreadPool(CLIENTS)) {
+            CompletableFuture.allOf(items.stream()
+                            .map(item -> CompletableFuture.supplyAsync(() -> task.apply(item), threads))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        cluster.close();
+        postgres.close();
+    }
+}

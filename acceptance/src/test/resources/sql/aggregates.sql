@@ -1,0 +1,43 @@
+-- Result types, scales, and sums past 32 and 64 bits
+SELECT count(*), count(qty), sum(qty), avg(qty), min(qty), max(qty) FROM sales
+SELECT sum(part), avg(part), min(part), max(part), sum(-part) FROM sales
+SELECT sum(price), avg(price), min(price), max(price) FROM sales
+SELECT sum(price::numeric(12, 2)), avg(qty * 0.001), sum(id::int2), avg(id::int2) FROM sales
+SELECT min(name), max(name), min(since), max(since::date), bool_and(active), bool_or(active), max(about) FROM makers
+SELECT sum(at - '2024-01-01'), avg(at - '2024-01-01'), max(at - '2024-01-01') FROM sales
+SELECT count(*), count(qty), sum(qty), avg(qty), min(code) FROM nothings
+SELECT count(*), sum(qty) FROM sales WHERE false
+SELECT count(1), count(NULL), count('a'), max('b'), sum(2), count(*) + 1
+error SELECT sum(code) FROM sales
+error SELECT max(paid) FROM sales
+error SELECT sum(price * 1e303) FROM sales
+
+-- DISTINCT and FILTER
+SELECT count(DISTINCT code), sum(DISTINCT qty), avg(DISTINCT price), max(DISTINCT at), count(*) FROM sales
+SELECT country, count(*) FILTER (WHERE paid), sum(qty) FILTER (WHERE price > 50), count(DISTINCT code) FILTER (WHERE NOT paid) FROM sales GROUP BY country
+SELECT sum(10 / qty) FILTER (WHERE qty <> 0) FROM sales
+SELECT count(DISTINCT rating) FROM makers
+SELECT DISTINCT code, country FROM sales
+SELECT DISTINCT count(*) FROM sales GROUP BY code
+
+-- GROUP BY and HAVING
+SELECT code, count(*), sum(qty) FROM sales GROUP BY code
+SELECT code, count(*) FROM nothings GROUP BY code
+SELECT paid, at, count(*) FROM sales GROUP BY 2, 1
+SELECT date_trunc('month', at) AS month, sum(price) FROM sales GROUP BY month
+SELECT id % 3 + 1, count(*) FROM sales GROUP BY id % 3
+SELECT upper(s.code) FROM sales s GROUP BY code HAVING sum(qty) > 5 AND code <> 'gone'
+SELECT count(*) FROM sales HAVING min(id) > 0
+SELECT 1 FROM nothings HAVING true
+SELECT m.country, count(*), sum(s.price), avg(s.qty), sum(m.rating), count(DISTINCT m.name) FROM sales s JOIN makers m USING (code) GROUP BY m.country
+SELECT m.id, count(*), count(s.id), sum(s.price * m.rating), count(coalesce(s.id, 0)) FROM makers m LEFT JOIN sales s USING (code) GROUP BY m.id
+SELECT count(*), sum(s.qty) FROM sales s JOIN makers m ON s.code = m.code WHERE m.country = 'none'
+SELECT max(n) FROM (SELECT count(*) AS n FROM sales GROUP BY code) d
+error SELECT code, qty FROM sales GROUP BY code
+error SELECT id FROM sales WHERE count(*) > 1
+error SELECT sum(count(*)) FROM sales
+error SELECT count(*) FROM sales GROUP BY 1
+error SELECT code FROM sales GROUP BY 2
+unsupported SELECT id, row_number() OVER (ORDER BY id) FROM sales
+unsupported SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
+unsupported SELECT array_agg(id) FROM sales

@@ -1,0 +1,57 @@
+-- Every kind, by ON, USING and WHERE
+SELECT * FROM sales s JOIN makers m ON s.code = m.code
+SELECT * FROM sales s LEFT JOIN makers m ON s.code = m.code
+SELECT * FROM sales s RIGHT OUTER JOIN makers m ON s.code = m.code
+SELECT * FROM sales s FULL JOIN makers m ON s.code = m.code
+SELECT * FROM sales CROSS JOIN parts
+SELECT s.id, m.id FROM sales s, makers m WHERE m.code = s.code AND m.country = 'DE'
+SELECT * FROM sales JOIN makers USING (code)
+SELECT * FROM sales LEFT JOIN makers USING (country, code)
+SELECT * FROM sales RIGHT JOIN makers USING (code)
+SELECT code, s.code, m.code FROM sales s FULL JOIN makers m USING (code)
+SELECT * FROM sales FULL JOIN parts USING (part) FULL JOIN makers USING (code)
+SELECT * FROM parts JOIN sales USING (part) WHERE part > 1
+SELECT code, count(*) FROM sales FULL JOIN makers USING (code) GROUP BY code
+SELECT * FROM sales NATURAL JOIN makers
+SELECT a.label, b.label, c.label FROM parts a LEFT JOIN parts b ON a.parent = b.part LEFT JOIN parts c ON b.parent = c.part
+SELECT a.id, b.id FROM sales a JOIN sales b ON a.code = b.code AND a.id < b.id
+
+-- Keys of every type, and of two types
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.price = m.rating
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.paid = m.active
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.at = m.since
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.at::date = m.since
+SELECT s.id, p.id FROM sales s JOIN parts p ON s.part = p.part
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.qty = m.rating
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.qty * 1.00 = m.id * 1.0
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.qty::text = m._id
+SELECT s._id, m._id FROM sales s FULL JOIN makers m ON s._id = m._id
+SELECT a.id, b.id FROM makers a JOIN makers b ON a.about = b.about
+SELECT s.id, m.id FROM sales s JOIN makers m ON lower(s.code) = m.code
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.code = m.code AND s.country = m.country
+SELECT s.id, m.id FROM sales s JOIN makers m ON (s.code, s.country) = (m.code, m.country)
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.code IS NOT DISTINCT FROM m.code
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.id * interval '1 mon' = m.id * interval '30 days'
+
+-- Further conditions, and where they stand
+SELECT s.id, m.id FROM sales s JOIN makers m ON s.price < m.rating
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code OR s.country = m.country
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.at BETWEEN m.since AND m.since + interval '1 day'
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code AND s.paid
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code AND m.active
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code WHERE m.active
+SELECT s.id FROM sales s LEFT JOIN makers m ON s.code = m.code WHERE m.id IS NULL
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code WHERE coalesce(m.rating, 9) > 4
+SELECT s.id, m.id FROM sales s FULL JOIN makers m ON s.code = m.code AND s.qty > 3 AND m.active
+SELECT s.id, m.id FROM sales s FULL JOIN makers m ON false
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON NULL
+SELECT s.id, m.id FROM sales s JOIN makers m ON m.name LIKE s.country || '%' OR match(m.about, 'wire')
+SELECT s.id, d.one FROM sales s LEFT JOIN (SELECT code, 1 AS one FROM makers) d ON s.code = d.code
+SELECT s.id, m.id, p.id FROM sales s LEFT JOIN (makers m JOIN parts p ON m.id = p.id) ON s.code = m.code
+SELECT s.id, m.id, p.id FROM makers m, parts p, sales s WHERE s.code = m.code AND s.part = p.part AND p.label <> 'wire'
+SELECT s.id, m.id FROM sales s, makers m WHERE (s.code = m.code AND s.paid) OR (s.code = m.code AND m.rating > 4)
+SELECT s.id, 100 / s.qty FROM sales s JOIN parts p ON s.part = p.part
+SELECT * FROM makers m LEFT JOIN nothings n USING (code)
+SELECT * FROM nothings n FULL JOIN makers m ON n.id = m.id
+SELECT count(*) FROM makers, nothings
+SELECT s.id FROM sales s JOIN makers m ON s.code = m.code WHERE m.country = ?{text FR} AND s.at >= ?{any 2024-01-01} AND s.qty > ?{long 0}

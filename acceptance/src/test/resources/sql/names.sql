@@ -1,0 +1,20 @@
+-- The names of result columns
+SELECT id, s.qty, qty AS "Q", qty q, qty + 1, (qty), qty::text, 1::int, 'a'::text, lower(code), coalesce(qty, 0) FROM sales s WHERE id < 3
+SELECT CASE WHEN paid THEN 1 END, CASE WHEN paid THEN 1 ELSE qty END, nullif(1, 2), extract(day FROM at), trim(code), date '2024-01-01', interval '1 day' FROM sales
+SELECT (SELECT max(id) FROM parts), EXISTS (SELECT 1), true, 1 IN (1), count(*)
+SELECT p.*, m.* FROM parts p JOIN makers m USING (id)
+SELECT "size.mm", p."Grade", LABEL FROM Parts P
+SELECT /* a /* nested */ comment */ id FROM parts -- and one to the end
+SELECT FROM parts
+error SELECT grade FROM parts
+error SELECT id FROM missing
+error SELECT parts.id FROM parts p
+error SELECT id FROM parts, sales
+error SELECT 1 FROM parts, parts
+error SELECT * FROM parts JOIN sales USING (label)
+error SELECT qty AS n FROM sales WHERE n > 1
+error SELECT * FROM makers m, parts p JOIN sales s ON s.code = m.code
+error SELECT *
+error SELECT id FROM sales WHERE
+error SELECT 1 < 2 < 3
+unsupported INSERT INTO nothings SELECT * FROM nothings RETURNING id

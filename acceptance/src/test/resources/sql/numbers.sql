@@ -1,0 +1,35 @@
+-- Operators on columns. RandomExpressionsTest covers the edge values.
+SELECT id, qty / 3, qty % 3, -qty, qty - 1, qty * 1.5, qty + price, part / 2, price / 4, price * price FROM sales
+SELECT 1 + 2 * 3, 2 ^ 3 ^ 2, -2 ^ 2, 7 / 2 * 2.0, - -1, 1 - -1, 2 * 1.5::integer, 1 / 3.0, 10 % 4 * 2
+SELECT abs(qty), sign(price), ceil(price), floor(price), round(price), round(price::numeric, 1), trunc(price), mod(qty, 4) FROM sales
+SELECT sqrt(id), power(id, 2), exp(id), ln(id + 1), log(id + 1), sqrt(id * 1.0), pi() FROM sales
+SELECT greatest(qty, price, 3), least(qty, part), nullif(qty, 10), coalesce(price, qty, 0) FROM sales
+error SELECT qty + 1 FROM sales
+error SELECT part * 2 FROM sales
+error SELECT 1 / qty FROM sales
+error SELECT 1 / price FROM sales
+error SELECT id FROM sales WHERE id % qty = 0
+error SELECT part::int FROM sales
+error SELECT round(price, 1) FROM sales
+
+-- A branch raises no error on the rows that don't take it
+SELECT CASE WHEN qty = 0 THEN NULL ELSE 100 / qty END, 100 / nullif(qty, 0), coalesce(id, 1 / qty) FROM sales
+SELECT CASE qty WHEN 10 THEN 'ten' WHEN NULL THEN 'null' WHEN 0 THEN 'zero' END FROM sales
+SELECT id FROM sales WHERE qty <> 0 AND 100 / qty > 10
+SELECT id FROM sales WHERE qty = 0 OR 100 / qty > 10
+
+-- A column against a constant of another type
+SELECT id, qty > 2.5, qty <= 2.5, qty = 3.0, qty = 3.5, qty <> 3.5, -3.5 >= qty, qty < 3000000000 FROM sales
+SELECT id FROM sales WHERE qty >= 2.5 AND qty < 1e30
+SELECT id FROM sales WHERE part = 9223372036854775807::float8
+SELECT id FROM sales WHERE part > 9223372036854775807
+SELECT id FROM sales WHERE part >= 9223372036854775806.5
+SELECT id FROM sales WHERE qty IN (3, 7.0, 4294967297, NULL)
+SELECT id FROM sales WHERE qty NOT IN (3, 7)
+SELECT id FROM sales WHERE qty NOT IN (3, NULL)
+SELECT id FROM sales WHERE qty IN (id, part, 10)
+SELECT id FROM makers WHERE rating = 0
+SELECT id FROM makers WHERE rating < 0 OR rating IN (4.5, '-0')
+SELECT id FROM makers WHERE rating < 'NaN'
+SELECT id, qty BETWEEN 1 AND 7, qty NOT BETWEEN part AND 7, qty BETWEEN SYMMETRIC 7 AND 1 FROM sales
+SELECT id FROM sales WHERE qty > ?{double 2.5} AND price < ?{numeric 99.99} AND part IN (?{int 1}, ?{any 2})

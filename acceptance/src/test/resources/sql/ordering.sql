@@ -1,0 +1,37 @@
+-- Text goes by code point, and NULL is the greatest value unless the query says otherwise
+SELECT name FROM makers ORDER BY name
+SELECT name FROM makers ORDER BY name DESC LIMIT 2
+SELECT name FROM makers WHERE name > '～' OR name BETWEEN 'A' AND 'a'
+SELECT id FROM makers ORDER BY rating, id
+SELECT id FROM makers ORDER BY rating DESC, id LIMIT 3
+SELECT id FROM makers ORDER BY rating NULLS FIRST, id DESC LIMIT 4
+SELECT id FROM sales ORDER BY at DESC NULLS LAST, id LIMIT 3 OFFSET 2
+SELECT id FROM sales ORDER BY paid, part DESC, id
+SELECT s._id FROM sales s ORDER BY s._id DESC LIMIT 2
+
+-- What ORDER BY may name
+SELECT -id AS id FROM sales ORDER BY id
+SELECT -id AS id FROM sales ORDER BY sales.id
+SELECT -id AS id FROM sales ORDER BY id + 0
+SELECT code, id FROM sales ORDER BY 1 DESC, 2
+SELECT code FROM sales GROUP BY code ORDER BY count(*) DESC, min(id)
+SELECT DISTINCT upper(code) FROM sales ORDER BY upper(code)
+SELECT DISTINCT ON (code) code, id FROM sales ORDER BY code, id DESC
+SELECT s.id, m.name FROM sales s JOIN makers m USING (code) ORDER BY s.price DESC, s.id, m.id LIMIT 3
+SELECT s.id, m.name FROM sales s LEFT JOIN makers m USING (code) ORDER BY m.rating, s.id, m.id LIMIT 5 OFFSET 1
+error SELECT DISTINCT code FROM sales ORDER BY id
+error SELECT id FROM sales ORDER BY 2
+error SELECT id AS a, qty AS a FROM sales ORDER BY a
+
+-- LIMIT and OFFSET
+SELECT id FROM sales LIMIT 0
+SELECT id FROM sales ORDER BY id LIMIT ALL OFFSET 8
+SELECT id FROM sales ORDER BY id LIMIT NULL OFFSET NULL
+SELECT id FROM sales ORDER BY id OFFSET 100
+SELECT id FROM sales ORDER BY id LIMIT 9223372036854775807 OFFSET 7
+SELECT id FROM sales ORDER BY id LIMIT 1 + 1
+SELECT id FROM sales ORDER BY id LIMIT ?{int 2} OFFSET ?{any 3}
+SELECT id FROM sales ORDER BY id OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY
+SELECT count(*) FROM (SELECT * FROM sales LIMIT 4) d
+error SELECT id FROM sales LIMIT -1
+error SELECT id FROM sales OFFSET -1

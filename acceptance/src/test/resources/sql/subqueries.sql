@@ -1,0 +1,69 @@
+-- IN and EXISTS, with NULLs on either side and with no rows
+SELECT id FROM sales WHERE code IN (SELECT code FROM makers)
+SELECT id FROM sales WHERE code NOT IN (SELECT code FROM makers)
+SELECT id FROM sales WHERE code NOT IN (SELECT code FROM makers WHERE code IS NOT NULL)
+SELECT id FROM sales WHERE code NOT IN (SELECT code FROM nothings)
+SELECT id, code IN (SELECT code FROM makers), code NOT IN (SELECT code FROM nothings) FROM sales
+SELECT id FROM sales WHERE (code, country) IN (SELECT code, country FROM makers)
+SELECT id, (code, country) NOT IN (SELECT code, country FROM makers WHERE id <> 4) FROM sales
+SELECT id FROM sales s WHERE code NOT IN (SELECT code FROM makers m WHERE m.country = s.country)
+SELECT id FROM sales s WHERE paid OR part IN (SELECT part FROM parts p WHERE p.id < s.id)
+SELECT id FROM sales WHERE qty IN (SELECT rating FROM makers)
+SELECT id FROM sales WHERE qty IN (SELECT count(*) FROM sales GROUP BY code)
+SELECT id FROM sales WHERE code IN (SELECT code FROM makers UNION SELECT label FROM parts)
+SELECT id FROM makers m WHERE EXISTS (SELECT * FROM sales s WHERE s.code = m.code)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code AND s.price > m.rating)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT 1 FROM sales s WHERE s.price > m.rating AND s.qty = 10)
+SELECT id, EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code OR m.active) FROM makers m
+SELECT id FROM makers m WHERE EXISTS (SELECT count(*) FROM sales s WHERE s.code = m.code)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code GROUP BY part HAVING count(*) > 1)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code OFFSET 1)
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM sales s WHERE s.code = m.code UNION ALL SELECT 1 FROM parts WHERE parent = m.id)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT 1 FROM parts p WHERE p.part < 3 AND NOT EXISTS (SELECT 1 FROM sales s WHERE s.part = p.part AND s.code = m.code))
+SELECT id FROM makers m WHERE EXISTS (SELECT 1 FROM parts p LEFT JOIN sales s ON s.part = p.part AND s.code = m.code WHERE s.id IS NULL AND p.part = 2)
+SELECT s.id, m.id FROM sales s LEFT JOIN makers m ON s.code = m.code AND EXISTS (SELECT 1 FROM parts p WHERE p.part = s.part AND p.id >= m.id)
+SELECT s.id, m.id FROM sales s FULL JOIN makers m ON s.code = m.code AND s.part IN (SELECT part FROM parts)
+SELECT id, price > ALL (SELECT rating FROM makers WHERE rating > 0), price < ANY (SELECT rating FROM makers) FROM sales
+
+-- Scalar subqueries
+SELECT (SELECT max(qty) FROM sales), (SELECT qty FROM nothings), (SELECT 1)
+SELECT id, (SELECT count(*) FROM sales s WHERE s.code = m.code) FROM makers m
+SELECT id, (SELECT coalesce(sum(qty), -1) + m.id FROM sales s WHERE s.code = m.code) FROM makers m
+SELECT id, (SELECT count(*) FROM sales s WHERE s.code = m.code HAVING count(*) <> 1) FROM makers m
+SELECT id, (SELECT count(*) FROM sales s WHERE s.price < m.rating OR m.rating IS NULL) FROM makers m
+SELECT id, (SELECT label FROM parts p WHERE p.part = s.part) FROM sales s
+SELECT id, (SELECT s.id FROM sales s WHERE s.code = m.code ORDER BY at DESC, id LIMIT 1) FROM makers m
+SELECT id FROM sales s WHERE price > (SELECT avg(price) FROM sales t WHERE t.code = s.code)
+SELECT id FROM makers m ORDER BY (SELECT sum(price) FROM sales s WHERE s.code = m.code), id
+SELECT code, (SELECT min(name) FROM makers m WHERE m.code = s.code) FROM sales s GROUP BY code HAVING count(*) >= (SELECT min(part) FROM parts)
+SELECT sum((SELECT count(*) FROM makers m WHERE m.code = s.code)) FROM sales s
+SELECT id, (SELECT name FROM makers m WHERE m.code = s.code) FROM sales s WHERE code <> 'm1'
+SELECT id, CASE WHEN code <> 'm1' THEN (SELECT name FROM makers m WHERE m.code = s.code) END FROM sales s
+SELECT (SELECT id FROM makers) FROM nothings
+error SELECT (SELECT id FROM makers)
+error SELECT id, (SELECT name FROM makers m WHERE m.code = s.code) FROM sales s
+error SELECT (SELECT id, code FROM makers)
+error SELECT id FROM sales WHERE code IN (SELECT id FROM makers)
+error SELECT id FROM sales WHERE code IN (SELECT code, id FROM makers)
+
+-- Derived tables, WITH and UNION
+SELECT * FROM (SELECT code, sum(qty) FROM sales GROUP BY code) d (c, total) JOIN makers ON c = code WHERE total > 5
+SELECT * FROM (SELECT * FROM sales ORDER BY id LIMIT 4) d WHERE qty < 10
+WITH t AS (SELECT code, sum(price) AS total FROM sales GROUP BY code) SELECT * FROM t WHERE total = (SELECT max(total) FROM t)
+WITH a (n) AS (SELECT id FROM parts), b AS (SELECT n + 1 AS n FROM a) SELECT * FROM a FULL JOIN b USING (n)
+WITH sales AS (SELECT * FROM sales WHERE paid) SELECT id FROM sales
+WITH t AS (SELECT id FROM sales LIMIT 3) SELECT count(*) FROM t a JOIN t b USING (id)
+SELECT id, (WITH t AS (SELECT qty FROM sales WHERE code = m.code) SELECT max(qty) FROM t) FROM makers m
+SELECT code FROM sales UNION SELECT code FROM makers
+SELECT code, qty FROM sales UNION ALL SELECT code, rating FROM makers
+SELECT part FROM parts UNION SELECT part FROM sales UNION ALL SELECT NULL ORDER BY part DESC LIMIT 5
+SELECT price FROM sales UNION SELECT rating FROM makers
+(SELECT id FROM sales ORDER BY id DESC LIMIT 2) UNION ALL (SELECT id FROM makers ORDER BY id LIMIT 2) ORDER BY 1
+SELECT 1 UNION SELECT '2' UNION SELECT 2.5
+SELECT m.id, u.id FROM makers m JOIN (SELECT id, code FROM sales UNION ALL SELECT id, label FROM parts) u USING (code)
+SELECT code FROM sales INTERSECT SELECT code FROM makers
+SELECT code FROM sales EXCEPT SELECT code FROM makers
+SELECT * FROM (VALUES ('m0', 1), ('m2', 2.5), (NULL, NULL)) v (code, weight) LEFT JOIN makers USING (code)
+error SELECT id FROM sales UNION SELECT code FROM makers
+error SELECT id FROM sales UNION SELECT id, code FROM makers
+unsupported WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT * FROM t

@@ -1,0 +1,32 @@
+SELECT name, lower(name), upper(name), initcap(name), length(name), octet_length(name), reverse(name), ascii(name) FROM makers
+SELECT substring(name FROM 2 FOR 3), substring(name FOR 1), substr(name, 0, 2), left(name, -1), right(name, 2) FROM makers
+SELECT position('c' IN name), strpos(about, 'wire'), replace(name, 'c', '--'), split_part(about, ' ', 2) FROM makers
+SELECT trim('  a '), trim(LEADING 'aA' FROM name), trim(TRAILING FROM name), rtrim(name, 'e'), lpad(code, 4, '*') FROM makers
+SELECT name || '/' || country, name || rating, id || code, concat(name, country, active, since), concat_ws('-', code, id) FROM makers
+SELECT 'it''s', E'a\tb\\\u00e9', $$x'y$$, 'a' || 1 + 2
+error SELECT id || id FROM makers
+error SELECT length(id) FROM makers
+error SELECT substr(name, 1, -id) FROM makers
+
+SELECT id FROM makers WHERE name LIKE 'A%'
+SELECT id FROM makers WHERE name ILIKE 'a_ME'
+SELECT id FROM makers WHERE name NOT LIKE '_'
+SELECT id FROM makers WHERE name LIKE ''
+SELECT id FROM makers WHERE name ILIKE 'zoË%'
+SELECT id FROM makers WHERE name LIKE '%\%\_%'
+SELECT id FROM makers WHERE name LIKE '100!%%' ESCAPE '!'
+SELECT id FROM makers WHERE about LIKE '%wire' OR about = 'nuts' OR about = 'steel'
+SELECT id FROM makers WHERE name LIKE ?{text %me}
+SELECT id FROM makers WHERE code IN ('m1', '', 'M0', 'm3') AND code <> 'm3'
+SELECT m.id FROM makers m WHERE m._id IN ('1', '3', '03', 'x')
+error SELECT id FROM makers WHERE id LIKE '1'
+unsupported SELECT id FROM makers WHERE name ~ 'A.*'
+unsupported SELECT id FROM makers WHERE name SIMILAR TO 'A%'
+unsupported SELECT substring(name FROM '1') FROM makers
+
+SELECT id FROM makers WHERE match(about, 'steel')
+SELECT id FROM makers WHERE match(about, 'NUTS, paper')
+SELECT id FROM makers WHERE NOT match(about, 'wire')
+SELECT id FROM makers WHERE match(about, '') OR match(about, 'nut')
+SELECT id, match(about, ?{text and}), match(country, 'de fr') FROM makers
+SELECT s.id FROM sales s JOIN makers m USING (code) WHERE match(m.about, 'wire')

@@ -1,0 +1,26 @@
+SELECT since, since::date, since::timestamptz, since::text FROM makers
+SELECT date_trunc('second', since), date_trunc('day', since), date_trunc('week', since), date_trunc('quarter', since) FROM makers
+SELECT extract(year FROM since), extract(second FROM since), extract(epoch FROM since), extract(dow FROM since), date_part('week', since) FROM makers
+SELECT since + interval '1 month', since - interval '1' year, since - '2020-01-01', since::date + 1, since::date - date '2020-01-01' FROM makers
+SELECT since + id * interval '90 minutes', extract(day FROM timestamp '2025-01-01' - since) FROM makers
+SELECT interval '90' day, interval '2' hour, interval '1.5' minute, interval '1-2' year to month, interval '1 day 02:03:04' hour
+SELECT id FROM sales WHERE at >= '2024-02-29' AND at < date '2024-03-01' + interval '1 hour'
+SELECT id FROM sales WHERE at = timestamptz '2024-03-01 09:30:00+01'
+
+-- Fields hold milliseconds, and constants microseconds
+SELECT id FROM sales WHERE at > '2024-01-15 00:00:00.0005'
+SELECT id FROM sales WHERE at <= '2024-01-15 00:00:00.0005'
+SELECT id FROM sales WHERE at IN ('2024-01-15 00:00:00.0005', '2024-03-01')
+SELECT id FROM sales WHERE at >= '1969-12-31 23:59:59.5005'
+
+SELECT id FROM sales WHERE at < now() - interval '1 day' AND at < current_date AND at < localtimestamp
+SELECT now() = current_timestamp, now() - now(), current_date = now()::date, now() > '2025-01-01'
+SELECT count(DISTINCT now()) FROM sales
+SELECT id FROM sales WHERE at > ?{any 2024-03-02}::timestamp - ?{text 1 day}::interval
+SELECT to_timestamp(qty), make_date(2024, id + 1, 28) FROM sales
+error SELECT id FROM sales WHERE at > 'soon'
+error SELECT id FROM sales WHERE at > '2024-02-30'
+error SELECT id FROM sales WHERE at > 5
+error SELECT date_trunc('eon', at) FROM sales
+unsupported SELECT to_char(at, 'YYYY') FROM sales
+unsupported SELECT 'infinity'::timestamp

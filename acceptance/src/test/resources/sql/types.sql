@@ -1,0 +1,29 @@
+-- Literals and casts
+SELECT 1, 2147483648, -2147483648, 9223372036854775808, 1.50, 1e3, .5, 'a', NULL, true
+SELECT qty::bigint, qty::numeric, qty::float8, qty::text, qty::boolean, price::int, price::text, paid::int, paid::text FROM sales
+SELECT CAST(price AS numeric(10, 1)), CAST(code AS varchar(1)), CAST(qty AS double precision), CAST(at AS timestamp with time zone) FROM sales
+SELECT s._id::int + 1 FROM sales s
+SELECT ?{int 1}, ?{long 2}, ?{double 0.5}, ?{numeric 1.50}, ?{text a}, ?{any 7} + 1, ?{any NULL}::date
+error SELECT code::int FROM sales
+error SELECT price::numeric(3, 1) FROM sales
+error SELECT at::int FROM sales
+error SELECT id FROM sales WHERE qty = 'many'
+error SELECT id FROM sales WHERE qty = '1.5'
+error SELECT id FROM sales WHERE code = 1
+error SELECT id FROM sales WHERE qty = ?{text 1}
+error SELECT coalesce(code, qty) FROM sales
+unsupported SELECT price::real FROM sales
+unsupported SELECT ARRAY[1, 2]
+unsupported SELECT '{}'::jsonb
+
+-- Three-valued logic
+SELECT a.paid, b.paid, a.paid AND b.paid, a.paid OR b.paid, NOT a.paid, a.paid = b.paid, a.paid < b.paid FROM sales a, sales b
+SELECT paid IS TRUE, paid IS NOT TRUE, paid IS FALSE, paid IS UNKNOWN, paid IS NOT NULL, qty ISNULL, qty IS DISTINCT FROM 10 FROM sales
+SELECT id FROM sales WHERE NOT paid
+SELECT id FROM sales WHERE NOT (qty > 3 AND paid)
+SELECT id FROM sales WHERE qty = NULL OR paid = 'yes'
+SELECT id FROM sales WHERE NOT qty = 10 IS NULL
+SELECT id FROM sales WHERE (qty, id) > (7, 5)
+SELECT id FROM sales WHERE (code, qty) IN (('m0', 3), ('m2', -4))
+error SELECT id FROM sales WHERE qty
+error SELECT NOT code FROM sales

@@ -1,0 +1,78 @@
+package io.cutline.core.expr.aggregate;
+
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.data.Batch;
+import java.math.BigDecimal;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.expr.AggregateCall.Kind;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccumulatorTest {
+    private static final int GROUPS = 5;
+
+    private record Row(int group, Long value, Boolean admitted) {}
+
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void mergedPartsGiveTheAggregateOfTheWhole(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        // The last group stays empty. Sums of full-width longs wrap many times, in both directions.
+        List<Row> rows = Stream.generate(() -> new Row(
+                        random.nextInt(-1, GROUPS - 1),
+                        random.nextInt(6) == 0 ? null : random.nextLong(),
+                        random.nextInt(6) == 0 ? null : random.nextBoolean()))
+                .limit(600)
+                .toList();
+
+        for (int group = 0; group < GROUPS; group++) {
+            List<Long> values = admitted(rows, group);
+            assertThat(inParts(Kind.COUNT, Type.BIGINT, rows).get(group)).isEqualTo((long) values.size());
+            assertThat(inParts(Kind.MIN, Type.BIGINT, rows).get(group))
+                    .isEqualTo(values.stream().min(Long::compare).orElse(null));
+            assertThat(inParts(Kind.MAX, Type.BIGINT, rows).get(group))
+                    .isEqualTo(values.stream().max(Long::compare).orElse(null));
+            assertThat(inParts(Kind.SUM, Type.NUMERIC, rows).get(group))
+                    .isEqualTo(values.stream().map(BigDecimal::valueOf).reduce(BigDecimal::add).orElse(null));
+        }
+    }
+
+    @Test
+    void aSumOfTypeBigintThatDoesNotFitIsAnError() {
+        List<Row> rows = List.of(new Row(0, Long.MAX_VALUE, true), new Row(0, 1L, true));
+
+        assertThatThrownBy(() -> inParts(Kind.SUM, Type.BIGINT, rows)).hasMessage("bigint out of range");
+    }
+
+    private static List<Long> admitted(List<Row> rows, int group) {
+        return rows.stream()
+                .filter(row -> row.group() == group && row.value() != null && Objects.equals(row.admitted(), true))
+                .map(Row::value)
+                .toList();
+    }
+
+    private static Vector inParts(Kind kind, Type type, List<Row> rows) {
+        AggregateCall call = new AggregateCall(kind, type, List.of(0), false, 1);
+        List<Type> types = List.of(Type.BIGINT, Type.BOOLEAN);
+        Accumulator whole = Accumulator.of(call, types);
+        for (int from = 0; from < rows.size(); from += 50) {
+            List<Row> some = rows.subList(from, Math.min(rows.size(), from + 50));
+            Vector values = Vector.of(Type.BIGINT, some.stream().map(Row::value).toList());
+            Vector filter = Vector.of(Type.BOOLEAN, some.stream().map(Row::admitted).toList());
+            Accumulator part = Accumulator.of(call, types);
+            part.add(new Batch(some.size(), List.of(values, filter)), some.stream().mapToInt(Row::group).toArray(), GROUPS);
+            whole.merge(part.state(GROUPS), IntStream.range(0, GROUPS).toArray(), GROUPS);
+        }
+        return whole.result(GROUPS);
+    }
+}

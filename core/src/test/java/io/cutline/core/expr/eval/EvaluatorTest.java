@@ -1,0 +1,87 @@
+package io.cutline.core.expr.eval;
+
+import java.util.Arrays;
+import io.cutline.core.data.Batch;
+import java.math.BigDecimal;
+import java.util.BitSet;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.ExprPrinter;
+import io.cutline.core.expr.Exprs;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.cutline.core.expr.Op;
+import org.junit.jupiter.api.Test;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.core.data.Vector;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What must hold whatever PostgreSQL says. The acceptance tests compare the values themselves with it. */
+class EvaluatorTest {
+    private static final Expr N = new Expr.Ref(0, Type.INTEGER);
+    private static final Batch BATCH = new Batch(7, List.of(Vector.of(Type.INTEGER, Arrays.asList(2, 0, null, -3, 3, 0, 12))));
+
+    private final Typing typing = new Typing(List.of());
+    private final Expr quotient = typing.operator("/", Typing.number("12"), N);
+    private final Expr isZero = typing.operator("=", N, Typing.number("0"));
+
+    @Test
+    void aGuardKeepsAnErrorFromTheRowsThatItDecides() {
+        Expr large = typing.operator(">", quotient, Typing.number("3"));
+
+        assertThatThrownBy(() -> values(quotient)).hasMessage("division by zero");
+        assertThat(values(typing.caseWhen(List.of(isZero), List.of(N), quotient)))
+                .containsExactly(6L, 0L, null, -4L, 4L, 0L, 1L);
+        assertThat(values(typing.function("coalesce", List.of(N, quotient))))
+                .containsExactly(2L, 0L, null, -3L, 3L, 0L, 12L);
+        assertThat(values(Exprs.or(List.of(isZero, large)))).containsExactly(true, true, null, false, true, true, false);
+        assertThat(Evaluator.compile(Exprs.and(List.of(Exprs.not(isZero), large))).filter(BATCH).column(0))
+                .extracting(column -> List.of(column.size(), column.get(0), column.get(1)))
+                .isEqualTo(List.of(2, 2L, 3L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2.5", "-2.5", "3.0", "0.0", "3000000000", "1e30"})
+    void movingACastToTheLiteralChangesNoAnswer(String bound) {
+        for (Type type : List.of(Type.NUMERIC, Type.DOUBLE)) {
+            for (Op op : List.of(Op.EQ, Op.NE, Op.LT, Op.LE, Op.GT, Op.GE)) {
+                Expr plain = Exprs.compare(op, typing.coerce(Typing.number(bound), type), typing.coerce(N, type));
+                assertThat(values(Folding.fold(plain))).as("%s", plain).isEqualTo(values(plain));
+            }
+        }
+    }
+
+    @Test
+    void aBoundParameterLeavesTheColumnUncast() {
+        Typing withParam = new Typing(List.of(Type.NUMERIC));
+        Expr condition = withParam.operator("<", withParam.param(0), N);
+        Expr bound = Exprs.bind(condition, List.of(new Expr.Literal(Type.NUMERIC, new BigDecimal("2.5"))), 0);
+
+        assertThat(ExprPrinter.print(Folding.fold(bound), _ -> "n")).isEqualTo("n > 2");
+    }
+
+    @Test
+    void onlyAConditionThatNullsCannotPassRejectsThem() {
+        BitSet column = Exprs.columns(N);
+
+        assertThat(Folding.rejectsNulls(isZero, column)).isTrue();
+        assertThat(Folding.rejectsNulls(Exprs.or(List.of(isZero, typing.isNull(N))), column)).isFalse();
+    }
+
+    @Test
+    void textThatWouldFillTheHeapIsRefused() {
+        Expr times = typing.function("coalesce", List.of(typing.operator("*", N, Typing.number("5000000")), N));
+
+        assertThatThrownBy(() -> values(typing.function("repeat", List.of(Typing.string("x"), times))))
+                .hasMessage("requested length too large");
+    }
+
+    private static List<Object> values(Expr expr) {
+        Vector result = Evaluator.compile(expr).evaluate(BATCH);
+        return IntStream.range(0, result.size()).mapToObj(result::get).toList();
+    }
+}
