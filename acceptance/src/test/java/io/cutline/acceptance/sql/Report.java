@@ -28,7 +28,7 @@ final class Report {
     /** On failure it shows the shortest queries with that verdict. */
     Report expect(Verdict verdict, int count) {
         String shortest = with(verdict).stream()
-                .sorted(Comparator.comparing(each -> each.query().sql().length()))
+                .sorted(Comparator.comparingInt(each -> each.query().sql().length()))
                 .limit(SHOWN)
                 .map(Comparison::toString)
                 .collect(Collectors.joining("\n"));

@@ -1,20 +1,20 @@
 package io.cutline.core.expr.aggregate;
 
-import io.cutline.core.expr.AggregateCall;
-import io.cutline.core.data.Batch;
-import java.math.BigDecimal;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.cutline.core.data.Type;
-import io.cutline.core.data.Vector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.AggregateCall.Kind;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,7 +43,10 @@ class AccumulatorTest {
             assertThat(inParts(Kind.MAX, Type.BIGINT, rows).get(group))
                     .isEqualTo(values.stream().max(Long::compare).orElse(null));
             assertThat(inParts(Kind.SUM, Type.NUMERIC, rows).get(group))
-                    .isEqualTo(values.stream().map(BigDecimal::valueOf).reduce(BigDecimal::add).orElse(null));
+                    .isEqualTo(values.stream()
+                            .map(BigDecimal::valueOf)
+                            .reduce(BigDecimal::add)
+                            .orElse(null));
         }
     }
 
@@ -68,9 +71,13 @@ class AccumulatorTest {
         for (int from = 0; from < rows.size(); from += 50) {
             List<Row> some = rows.subList(from, Math.min(rows.size(), from + 50));
             Vector values = Vector.of(Type.BIGINT, some.stream().map(Row::value).toList());
-            Vector filter = Vector.of(Type.BOOLEAN, some.stream().map(Row::admitted).toList());
+            Vector filter =
+                    Vector.of(Type.BOOLEAN, some.stream().map(Row::admitted).toList());
             Accumulator part = Accumulator.of(call, types);
-            part.add(new Batch(some.size(), List.of(values, filter)), some.stream().mapToInt(Row::group).toArray(), GROUPS);
+            part.add(
+                    new Batch(some.size(), List.of(values, filter)),
+                    some.stream().mapToInt(Row::group).toArray(),
+                    GROUPS);
             whole.merge(part.state(GROUPS), IntStream.range(0, GROUPS).toArray(), GROUPS);
         }
         return whole.result(GROUPS);

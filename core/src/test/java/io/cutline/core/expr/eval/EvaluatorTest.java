@@ -1,29 +1,30 @@
 package io.cutline.core.expr.eval;
 
-import java.util.Arrays;
-import io.cutline.core.data.Batch;
-import java.math.BigDecimal;
-import java.util.BitSet;
-import io.cutline.core.expr.Expr;
-import io.cutline.core.expr.ExprPrinter;
-import io.cutline.core.expr.Exprs;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.cutline.core.expr.Op;
-import org.junit.jupiter.api.Test;
-import io.cutline.core.data.Type;
-import io.cutline.core.expr.typing.Typing;
-import io.cutline.core.data.Vector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.ExprPrinter;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.typing.Typing;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must hold whatever PostgreSQL says. The acceptance tests compare the values themselves with it. */
 class EvaluatorTest {
     private static final Expr N = new Expr.Ref(0, Type.INTEGER);
-    private static final Batch BATCH = new Batch(7, List.of(Vector.of(Type.INTEGER, Arrays.asList(2, 0, null, -3, 3, 0, 12))));
+    private static final Batch BATCH =
+            new Batch(7, List.of(Vector.of(Type.INTEGER, Arrays.asList(2, 0, null, -3, 3, 0, 12))));
 
     private final Typing typing = new Typing(List.of());
     private final Expr quotient = typing.operator("/", Typing.number("12"), N);
@@ -38,8 +39,11 @@ class EvaluatorTest {
                 .containsExactly(6L, 0L, null, -4L, 4L, 0L, 1L);
         assertThat(values(typing.function("coalesce", List.of(N, quotient))))
                 .containsExactly(2L, 0L, null, -3L, 3L, 0L, 12L);
-        assertThat(values(Exprs.or(List.of(isZero, large)))).containsExactly(true, true, null, false, true, true, false);
-        assertThat(Evaluator.compile(Exprs.and(List.of(Exprs.not(isZero), large))).filter(BATCH).column(0))
+        assertThat(values(Exprs.or(List.of(isZero, large))))
+                .containsExactly(true, true, null, false, true, true, false);
+        assertThat(Evaluator.compile(Exprs.and(List.of(Exprs.not(isZero), large)))
+                        .filter(BATCH)
+                        .column(0))
                 .extracting(column -> List.of(column.size(), column.get(0), column.get(1)))
                 .isEqualTo(List.of(2, 2L, 3L));
     }
@@ -69,7 +73,8 @@ class EvaluatorTest {
         BitSet column = Exprs.columns(N);
 
         assertThat(Folding.rejectsNulls(isZero, column)).isTrue();
-        assertThat(Folding.rejectsNulls(Exprs.or(List.of(isZero, typing.isNull(N))), column)).isFalse();
+        assertThat(Folding.rejectsNulls(Exprs.or(List.of(isZero, typing.isNull(N))), column))
+                .isFalse();
     }
 
     @Test

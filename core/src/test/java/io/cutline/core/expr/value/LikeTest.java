@@ -1,18 +1,20 @@
 package io.cutline.core.expr.value;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LikeTest {
     @Test
     void agreesWithARegularExpressionOnEveryShortPatternAndText() {
         for (String pattern : strings(List.of("a", "😀", "%", "_"), 5)) {
             Like like = Like.compile(pattern, false);
-            Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*")).asMatchPredicate();
+            Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"))
+                    .asMatchPredicate();
             for (String text : strings(List.of("a", "😀"), 5)) {
                 assertThat(like.matches(text)).as("%s LIKE %s", text, pattern).isEqualTo(regex.test(text));
             }
@@ -21,7 +23,8 @@ class LikeTest {
 
     @Test
     void endsOnAPatternThatABacktrackerWouldNeverFinish() {
-        assertThat(Like.compile("%a".repeat(100) + "b", false).matches("a".repeat(2000))).isFalse();
+        assertThat(Like.compile("%a".repeat(100) + "b", false).matches("a".repeat(2000)))
+                .isFalse();
     }
 
     private static List<String> strings(List<String> alphabet, int maxLength) {

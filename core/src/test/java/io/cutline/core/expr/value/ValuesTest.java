@@ -1,24 +1,29 @@
 package io.cutline.core.expr.value;
 
-import java.util.Arrays;
-import java.math.BigDecimal;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cutline.core.data.Interval;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class ValuesTest {
     @Test
     void textIsOrderedAsItsUtf8Bytes() {
-        List<String> texts = List.of("", "A", "a", "ab", "é", "\uD7FF", "\uE000", "\uFFFD", "\uD83D\uDE00", "\uD83D\uDE01");
+        List<String> texts =
+                List.of("", "A", "a", "ab", "é", "\uD7FF", "\uE000", "\uFFFD", "\uD83D\uDE00", "\uD83D\uDE01");
         for (String a : texts) {
             for (String b : texts) {
-                int bytes = Arrays.compareUnsigned(a.getBytes(StandardCharsets.UTF_8), b.getBytes(StandardCharsets.UTF_8));
-                assertThat(Integer.signum(Values.compareText(a, b))).as("%s and %s", a, b).isEqualTo(Integer.signum(bytes));
+                int bytes =
+                        Arrays.compareUnsigned(a.getBytes(StandardCharsets.UTF_8), b.getBytes(StandardCharsets.UTF_8));
+                assertThat(Integer.signum(Values.compareText(a, b)))
+                        .as("%s and %s", a, b)
+                        .isEqualTo(Integer.signum(bytes));
             }
         }
     }
@@ -39,7 +44,14 @@ class ValuesTest {
 
     @Test
     void orderedBitsRiseWithTheDouble() {
-        assertThat(Stream.of(Double.NEGATIVE_INFINITY, -2.0, -1.0, 0.0, Double.MIN_VALUE, Double.POSITIVE_INFINITY, Double.NaN)
+        assertThat(Stream.of(
+                                Double.NEGATIVE_INFINITY,
+                                -2.0,
+                                -1.0,
+                                0.0,
+                                Double.MIN_VALUE,
+                                Double.POSITIVE_INFINITY,
+                                Double.NaN)
                         .map(Values::orderedBits)
                         .toList())
                 .isSorted()
