@@ -1,0 +1,99 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@ExtendWith(SharedCluster.class)
+class HttpSqlTest {
+    private final LocalCluster cluster;
+    private final RestClient rest;
+
+    HttpSqlTest(LocalCluster cluster) {
+        this.cluster = cluster;
+        rest = cluster.rest(0);
+    }
+
+    @Test
+    void anAnswerHasColumnsRowsACutAndStats() {
+        JsonNode answer = rest.sql("""
+                SELECT p.n, p.price, p.added, p.active, m.country, NULL AS nothing FROM parts p JOIN makers m USING (maker)
+                WHERE m.country = $1 AND p.n < $2 AND p.added > $3 AND p.active = $4""", "FR", 2.5, "2023-01-01T00:00:00Z", true).require();
+        assertThat(answer.get("columns").findValuesAsText("type"))
+                .containsExactly(
+                        "integer", "double precision", "timestamp without time zone", "boolean", "text", "text");
+        assertThat(answer.get("rows")).hasToString("[[1,1.5,\"2024-01-01T00:00:00.250Z\",true,\"FR\",null]]");
+        assertThat(answer.at("/cut/seq_no/parts")).hasSize(4);
+        assertThat(answer.at("/cut/age_ms").isNumber()).isTrue();
+        assertThat(answer.get("stats").fieldNames())
+                .toIterable()
+                .contains("keys_pushed", "docs_visited", "bytes_shipped", "retries", "hedges");
+    }
+
+    @Test
+    void aLongAnswerIsStreamedWhole() {
+        assertThat(rest.sql("SELECT * FROM parts, makers").require().get("rows"))
+                .hasSize(2 * SharedCluster.PARTS);
+    }
+
+    @Test
+    void freshnessIsPassedOn() {
+        rest.put("/news", "").require();
+        rest.put("/news/_doc/1", "{}").require();
+        JsonNode latest = rest.post(
+                        "/_sql", "{\"query\": \"SELECT _id FROM news\", \"freshness\": \"latest\", \"cache\": false}")
+                .require();
+        assertThat(latest.get("rows")).hasSize(1);
+        assertThat(latest.get("cut").has("seq_no")).isFalse();
+        String again = "{\"query\": \"SELECT _id FROM news\", \"min_cut\": " + latest.at("/cut/id") + "}";
+        assertThat(cluster.rest(1).post("/_sql", again).require().get("rows")).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            400 | {"query": "SELEC 1"}
+            404 | {"query": "SELECT * FROM missing"}
+            400 | {"query": "SELECT 1 / (n - n) FROM parts"}
+            400 | {"query": "SELECT n FROM parts WHERE n = $1"}
+            400 | {"query": "SELECT n FROM parts WHERE n = $1", "params": ["x"]}
+            400 | {"query": "SELECT $1", "params": [1e999999999]}
+            400 | {"query": "SELECT 1", "freshness": "stale"}
+            400 | {"query": 1}
+            400 | {"query":
+            """)
+    void errorsHaveATypeAndAReason(int status, String body) {
+        RestClient.Response response = rest.post("/_sql", body);
+        assertThat(response.status()).as(response.body()).isEqualTo(status);
+        assertThat(response.json().at("/error/type").asText()).isNotBlank();
+        assertThat(response.json().at("/error/reason").asText()).isNotBlank();
+    }
+
+    @Test
+    void anAbandonedQueryGivesUpItsCut() throws IOException {
+        String body = "{\"query\": \"SELECT count(*) FROM parts a, parts b, parts c WHERE a.n + b.n <> c.n\"}";
+        int port = Integer.parseInt(cluster.node(0).http().split(":")[1]);
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            String request = "POST /_sql HTTP/1.1\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            awaitLeases(1);
+        }
+        awaitLeases(0);
+    }
+
+    private void awaitLeases(int count) {
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> rest.get("/metrics").body().contains("\ncutline_cut_leases " + count + ".0"));
+    }
+}

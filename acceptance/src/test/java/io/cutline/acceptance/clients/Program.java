@@ -1,0 +1,32 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** A finished run of an outside program, with its two output streams merged. */
+record Program(int exitCode, String output) {
+    static final Path HOME = Path.of(System.getProperty("cutline.home"));
+
+    static Program run(Map<String, String> environment, String... command) throws IOException {
+        ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+        builder.environment().putAll(environment);
+        Process process = builder.start();
+        process.getOutputStream().close();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        return new Program(process.onExit().join().exitValue(), output);
+    }
+
+    static boolean isInstalled(String name) throws IOException {
+        return run(Map.of(), "sh", "-c", "command -v " + name).exitCode() == 0;
+    }
+
+    /** The output of a run that had to succeed. */
+    String require() {
+        assertThat(exitCode).as(output).isZero();
+        return output;
+    }
+}

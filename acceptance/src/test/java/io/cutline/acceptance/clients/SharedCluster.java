@@ -1,0 +1,56 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.local.LocalCluster;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/**
+ * Gives the tests that harm no node one cluster between them. It holds 5,000 {@code parts}, numbered {@code n} from 0,
+ * and their two {@code makers}: the even parts' is in DE, and the odd parts' in FR. Tests write to indices of their own.
+ */
+final class SharedCluster implements ParameterResolver {
+    static final int PARTS = 5000;
+
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+        return parameter.getParameter().getType() == LocalCluster.class;
+    }
+
+    @Override
+    public LocalCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
+        var store = context.getRoot().getStore(ExtensionContext.Namespace.create(SharedCluster.class));
+        LocalCluster cluster = store.computeIfAbsent(
+                "cluster", _ -> LocalCluster.ofNodes(3).heap("768m").start(), LocalCluster.class);
+        store.computeIfAbsent("data", _ -> load(cluster));
+        return cluster;
+    }
+
+    private static JsonNode load(LocalCluster cluster) {
+        cluster.rest(0).put("/parts", """
+                {"settings": {"number_of_shards": 4}, "mappings": {"properties": {
+                  "n": {"type": "integer"}, "name": {"type": "text"}, "maker": {"type": "keyword"},
+                  "price": {"type": "double"}, "added": {"type": "date"}, "active": {"type": "boolean"}}}}""").require();
+        cluster.rest(0).put("/makers", """
+                {"mappings": {"properties": {"maker": {"type": "keyword"}, "country": {"type": "keyword"}}}}""").require();
+        StringBuilder bulk = new StringBuilder("""
+                {"index": {"_index": "makers"}}
+                {"maker": "m0", "country": "DE"}
+                {"index": {"_index": "makers"}}
+                {"maker": "m1", "country": "FR"}
+                """);
+        for (int n = 0; n < PARTS; n++) {
+            bulk.append("""
+                    {"index": {"_index": "parts"}}
+                    {"n": %d, "name": "part %d", "maker": "m%d", "price": %d.5, "added": "2024-01-01T00:00:00.250Z", "active": true}
+                    """.formatted(n, n, n % 2, n));
+        }
+        JsonNode reply =
+                cluster.rest(1).post("/_bulk?refresh=wait_for", bulk.toString()).require();
+        assertThat(reply.get("errors").asBoolean()).isFalse();
+        return reply;
+    }
+}
