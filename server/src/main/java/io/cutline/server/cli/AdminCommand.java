@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Upkeep of a running cluster, through any node's REST port. */
-@Command(name = "admin", description = "Drains or forgets a node, or revives an index that has lost its copies.")
+@Command(name = "admin", description = "Drains or forgets a node, or goes on after losing copies for good.")
 final class AdminCommand {
     @Option(
             names = "--http",
@@ -41,6 +41,13 @@ final class AdminCommand {
                     "Lets an index's leaderless shards go on with the copies that are up. Acknowledged writes may be lost.")
     void acceptDataLoss(@Parameters(paramLabel = "INDEX") String index) throws IOException {
         call("POST", "/" + escape(index) + "/_accept_data_loss");
+    }
+
+    @Command(
+            name = "accept-metadata-loss",
+            description = "Lets the metadata go on with the voters that are up. Recently created indices may be lost.")
+    void acceptMetadataLoss() throws IOException {
+        call("POST", "/_cluster/_accept_metadata_loss");
     }
 
     private void call(String method, String path) throws IOException {

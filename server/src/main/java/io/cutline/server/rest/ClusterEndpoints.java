@@ -38,6 +38,7 @@ public final class ClusterEndpoints {
     public void addTo(Router router) {
         router.add("GET", "/", _ -> identity());
         router.add("GET", "/_cluster/health", this::health, "wait_for_status");
+        router.add("POST", "/_cluster/_accept_metadata_loss", _ -> done(admin.acceptMetadataLoss()));
         router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));
         router.add("DELETE", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), false)));
         router.add("DELETE", "/_nodes/{node}", request -> done(admin.forgetNode(request.segment("node"))));
