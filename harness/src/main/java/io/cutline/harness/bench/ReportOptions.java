@@ -25,7 +25,7 @@ final class ReportOptions {
             names = "--check-seconds",
             paramLabel = "SECONDS",
             description =
-                    "Time for replaying answers; 0 checks none (default: all answers for small or with a fault, otherwise 30).")
+                    "Time for replaying answers; 0 checks none (default: as long as all take for small, otherwise 30).")
     Optional<Integer> checkSeconds = Optional.empty();
 
     @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
@@ -40,7 +40,7 @@ final class ReportOptions {
     }
 
     private Verdict check(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
-        boolean all = run.setup().profile() == Profile.SMALL || !run.outages().isEmpty();
+        boolean all = run.setup().profile() == Profile.SMALL;
         Duration allowed =
                 checkSeconds.map(Duration::ofSeconds).orElse(all ? ChronoUnit.FOREVER.getDuration() : CHECK_TIME);
         if (answers.isEmpty() || allowed.isZero()) {

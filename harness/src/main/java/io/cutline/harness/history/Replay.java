@@ -36,10 +36,10 @@ public final class Replay implements AutoCloseable {
     /** @param logs a folder of {@link WriteLog}s, which must hold every write since the load */
     public Replay(Dataset data, Path logs) throws IOException, SQLException {
         this.data = data;
-        database = DriverManager.getConnection("jdbc:duckdb:" + scratch.resolve("replay.db"))
-                .unwrap(DuckDBConnection.class);
+        database = DriverManager.getConnection("jdbc:duckdb:").unwrap(DuckDBConnection.class);
         try (Statement statement = database.createStatement()) {
             WriteLog.requireWhole(logs);
+            statement.execute("SET temp_directory = " + quoted(scratch.resolve("spill")));
             statement.execute("SET GLOBAL default_null_order = 'nulls_last_on_asc_first_on_desc'");
             // Enough for the workload, whose texts are lower-case words between single spaces.
             statement.execute("CREATE MACRO has_word(text, word) AS list_contains(string_split(text, ' '), word)");
@@ -48,6 +48,8 @@ public final class Replay implements AutoCloseable {
                 statement.execute(createVersions(table, csv(loaded, table), csv(logs, table)));
             }
             Folders.delete(loaded);
+            // Many answers side by side cost less than each spread over the cores.
+            statement.execute("SET threads = 1");
         } catch (IOException | SQLException | RuntimeException e) {
             close();
             throw e;
@@ -122,14 +124,17 @@ public final class Replay implements AutoCloseable {
     }
 
     private static String csv(Path folder, Table table) throws IOException {
-        String files = WriteLog.finished(folder, table).stream()
-                .map(file -> "'" + file.toString().replace("'", "''") + "'")
-                .collect(Collectors.joining(", "));
+        String files =
+                WriteLog.finished(folder, table).stream().map(Replay::quoted).collect(Collectors.joining(", "));
         String fields = table.fields().stream()
                 .map(field -> field.name() + ": '" + sqlType(field) + "'")
                 .collect(Collectors.joining(", "));
         return "read_csv([%s], auto_detect = false, header = false, columns = {%s, %s})"
                 .formatted(files, "id: 'INTEGER', shard: 'INTEGER', seq_no: 'BIGINT', deleted: 'BOOLEAN'", fields);
+    }
+
+    private static String quoted(Path path) {
+        return "'" + path.toString().replace("'", "''") + "'";
     }
 
     private static String sqlType(Table.Field field) {

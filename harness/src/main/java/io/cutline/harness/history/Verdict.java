@@ -23,8 +23,6 @@ import java.util.stream.IntStream;
  * @param wrong a description of each wrong one
  */
 public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<String> wrong) {
-    /** DuckDB spreads a query over cores itself, but plans it on one. */
-    private static final int THREADS = Math.min(8, Runtime.getRuntime().availableProcessors());
 
     public static Verdict unchecked(List<Answer> answers) {
         return new Verdict(answers.size(), Map.of(), List.of());
@@ -36,15 +34,17 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
         Map<QueryKind, Long> checked = new ConcurrentHashMap<>();
         Queue<String> wrong = new ConcurrentLinkedQueue<>();
         long start = System.nanoTime();
-        IntStream.range(0, THREADS).parallel().forEach(_ -> {
-            for (Answer answer = pending.poll(); answer != null; answer = pending.poll()) {
-                faultOf(answer, replay).ifPresent(wrong::add);
-                checked.merge(answer.query().kind(), 1L, Long::sum);
-                if (Duration.ofNanos(System.nanoTime() - start).compareTo(allowed) > 0) {
-                    break;
-                }
-            }
-        });
+        IntStream.range(0, Runtime.getRuntime().availableProcessors())
+                .parallel()
+                .forEach(_ -> {
+                    for (Answer answer = pending.poll(); answer != null; answer = pending.poll()) {
+                        faultOf(answer, replay).ifPresent(wrong::add);
+                        checked.merge(answer.query().kind(), 1L, Long::sum);
+                        if (Duration.ofNanos(System.nanoTime() - start).compareTo(allowed) > 0) {
+                            break;
+                        }
+                    }
+                });
         return new Verdict(answers.size(), new TreeMap<>(checked), List.copyOf(wrong));
     }
 
