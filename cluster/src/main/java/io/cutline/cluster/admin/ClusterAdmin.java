@@ -115,7 +115,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                             group,
                             survey.survivors(group).isEmpty()
                                     ? Layout.replacement(state, index.settings(), group, random)
-                                    : group.settledOn(survey.survivors(group))))
+                                    : group.rescuedOn(survey.survivors(group))))
                     .toList();
             if (changes.isEmpty()) {
                 throw ErrorCode.BAD_REQUEST.error(
@@ -186,7 +186,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                     .mapToLong(CopyCalls.NodeReport::stateVersion)
                     .max()
                     .orElse(0);
-            change(new Command.SetVoters(group.settledOn(survivors), lastVersion + SKIPPED_VERSIONS));
+            change(new Command.SetVoters(group.rescuedOn(survivors), lastVersion + SKIPPED_VERSIONS));
         });
     }
 

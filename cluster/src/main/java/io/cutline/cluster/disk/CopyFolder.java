@@ -4,17 +4,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Locale;
 import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
-/** The files of one copy of a group, and two marks beside them. A mark is an empty file, which needs no room and cannot rot. */
+/** The files of one copy of a group, and marks beside them. A mark is an empty file, which needs no room and cannot rot. */
 public final class CopyFolder {
-    public enum Mark {
+    public record Mark(String name) {
         /** The copy was in the group from its start, or has caught up with it. It is not a blank that awaits rebuilding. */
-        WHOLE,
+        public static final Mark WHOLE = new Mark("whole");
         /** The copy was the group's only one, and so would lead without asking anybody. */
-        ALONE
+        public static final Mark ALONE = new Mark("alone");
+
+        /** The copy was begun after the group's rescue of this number. */
+        public static Mark begunAfter(int rescue) {
+            return new Mark("after-rescue-" + rescue);
+        }
     }
 
     private final Path path;
@@ -57,7 +61,7 @@ public final class CopyFolder {
     }
 
     private Path file(Mark mark) {
-        return path.resolve(mark.name().toLowerCase(Locale.ROOT));
+        return path.resolve(mark.name());
     }
 
     /** Makes way for a new copy. If files are aside already, they are kept: these never caught up with them. */

@@ -102,8 +102,9 @@ final class KeptCopy {
 
     /** Makes the folder fit to be opened, or says that it is not. An empty copy of a started group needs a peer to learn from. */
     private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
-        boolean outgrown = folder.has(Mark.ALONE) && !group.members().equals(List.of(context.self()));
-        if (folder.exists() && !damaged && !outgrown && (whole || group.started())) {
+        boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group));
+        whole = whole && !outdated;
+        if (folder.exists() && !damaged && !outdated && (whole || group.started())) {
             return true;
         }
         if (group.started() && !hasIntactPeer(group)) {
@@ -111,9 +112,9 @@ final class KeptCopy {
                 trouble = "its files are missing or out of date, and no intact copy answers";
             }
             // Damaged files are tried again, in case an operator has put them right.
-            return damaged && folder.exists();
+            return damaged && !outdated && folder.exists();
         }
-        if (folder.exists() && (damaged || outgrown)) {
+        if (folder.exists() && (damaged || outdated)) {
             LOG.warn(
                     "Setting aside the {} copy of group {}, to rebuild it from a peer",
                     damaged ? "damaged" : "outdated",
@@ -123,10 +124,22 @@ final class KeptCopy {
         }
         damaged = false;
         folder.create();
+        folder.set(Mark.begunAfter(group.rescue().number()), group.rescue().number() > 0);
         if (!group.started()) {
             markWhole();
         }
         return true;
+    }
+
+    private boolean isOutgrown(GroupInfo group) {
+        return folder.has(Mark.ALONE) && !group.members().equals(List.of(context.self()));
+    }
+
+    private boolean predatesRescue(GroupInfo group) {
+        GroupInfo.Rescue rescue = group.rescue();
+        return rescue.number() > 0
+                && !rescue.survivors().contains(context.self())
+                && !folder.has(Mark.begunAfter(rescue.number()));
     }
 
     private boolean hasIntactPeer(GroupInfo group) throws InterruptedException {
@@ -139,8 +152,17 @@ final class KeptCopy {
         try {
             CompletableFuture<Throwable> failure = new CompletableFuture<>();
             failure.thenRun(orders::wake);
+            GroupInfo group = assignment.group();
+            // A blank that was told it is the only voter would lead at once, over the peer that it should learn from.
+            boolean blankAlone = !whole && group.members().equals(List.of(context.self()));
             return new OpenCopy(
-                    assignment.opener().open(folder.path(), assignment.group(), failure::complete), failure);
+                    assignment
+                            .opener()
+                            .open(
+                                    folder.path(),
+                                    blankAlone ? group.settledOn(group.hosts()) : group,
+                                    failure::complete),
+                    failure);
         } finally {
             context.opening().release();
         }
@@ -150,6 +172,9 @@ final class KeptCopy {
         Steward steward = new Steward(copy, orders, context);
         while (orders.current() instanceof Orders.Keep(Assignment assignment)) {
             GroupInfo group = assignment.group();
+            if (predatesRescue(group)) {
+                return;
+            }
             copy.throwIfFailed();
             copy.sampleCommitIndex();
             // Before the steward adds a voter, the disk must stop saying that there is none.

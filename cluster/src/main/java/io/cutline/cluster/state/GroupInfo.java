@@ -20,14 +20,25 @@ public record GroupInfo(
         List<String> members,
         List<String> target,
         List<String> abandoned,
-        boolean started) {
+        boolean started,
+        Rescue rescue) {
+    /**
+     * The last time that an operator made the group go on without a majority. Any other copy from before then may hold writes that the
+     * group has dropped.
+     *
+     * @param number counts them from 1
+     */
+    public record Rescue(int number, List<String> survivors) {
+        public static final Rescue NONE = new Rescue(0, List.of());
+    }
+
     /** A started group. */
     public GroupInfo(UUID id, int firstShard, int shardCount, List<String> members, List<String> target) {
-        this(id, firstShard, shardCount, members, target, List.of(), true);
+        this(id, firstShard, shardCount, members, target, List.of(), true, Rescue.NONE);
     }
 
     public static GroupInfo unstarted(UUID id, int firstShard, int shardCount, List<String> members) {
-        return new GroupInfo(id, firstShard, shardCount, members, members, List.of(), false);
+        return new GroupInfo(id, firstShard, shardCount, members, members, List.of(), false, Rescue.NONE);
     }
 
     public boolean holds(int shard) {
@@ -48,13 +59,25 @@ public record GroupInfo(
 
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
-        return new GroupInfo(id, firstShard, shardCount, nodes, nodes);
+        return new GroupInfo(id, firstShard, shardCount, nodes, nodes, List.of(), true, rescue);
+    }
+
+    public GroupInfo rescuedOn(List<String> survivors) {
+        return new GroupInfo(
+                id,
+                firstShard,
+                shardCount,
+                survivors,
+                survivors,
+                List.of(),
+                true,
+                new Rescue(rescue.number() + 1, survivors));
     }
 
     public GroupInfo movingTo(List<String> nodes) {
         List<String> left = hosts().stream()
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
-        return new GroupInfo(id, firstShard, shardCount, members, nodes, left, started);
+        return new GroupInfo(id, firstShard, shardCount, members, nodes, left, started, rescue);
     }
 }

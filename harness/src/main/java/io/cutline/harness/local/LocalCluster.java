@@ -39,6 +39,8 @@ public final class LocalCluster implements AutoCloseable {
         private Optional<String> heap = Optional.empty();
         private Optional<String> cores = Optional.empty();
 
+        private Optional<Duration> rebuildAfter = Optional.empty();
+
         private Builder(int nodes) {
             this.nodes = nodes;
         }
@@ -63,6 +65,12 @@ public final class LocalCluster implements AutoCloseable {
         /** The cores that the nodes share, such as {@code 0-23}. Needs {@code taskset}. */
         public Builder cores(String cores) {
             this.cores = Optional.of(cores);
+            return this;
+        }
+
+        /** How long a node may stay away before its copies are rebuilt elsewhere. */
+        public Builder rebuildAfter(Duration time) {
+            this.rebuildAfter = Optional.of(time);
             return this;
         }
 
@@ -159,10 +167,16 @@ public final class LocalCluster implements AutoCloseable {
         down.remove(node);
     }
 
+    /** Starts one more node, which takes the next number. */
+    public void addNode() {
+        launch(Processes.cutline("cluster", "add-node", "--dir", dir.toString()));
+    }
+
     /** Starts the whole cluster again after {@link #killAll}. */
     public void startAll() {
         List<String> command = Processes.cutline("cluster", "start", "--dir", dir.toString());
         command.addAll(List.of("--nodes", String.valueOf(options.nodes), "--base-port", String.valueOf(basePort)));
+        options.rebuildAfter.ifPresent(time -> command.add("--rebuild-after=" + time.toMillis() + "ms"));
         options.heap.ifPresent(heap -> command.addAll(List.of("--heap", heap)));
         launch(command);
         down.clear();

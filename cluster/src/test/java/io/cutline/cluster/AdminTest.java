@@ -1,0 +1,146 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.MAPPING;
+import static io.cutline.cluster.TestCluster.eventually;
+import static io.cutline.cluster.TestCluster.number;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.cluster.state.Bulletin;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AdminTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void everyNodeKnowsAChangeOnceItIsAcknowledged() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            Supplier<Stream<Optional<IndexInfo>>> views = () -> IntStream.range(0, 4)
+                    .mapToObj(node -> cluster.node(node).catalog().state().index("a"));
+            cluster.createIndex("a", 8, 2);
+            assertThat(views.get()).allMatch(index -> index.orElseThrow().open());
+            assertRefused(cluster.admin().createIndex("a", IndexSettings.DEFAULT, MAPPING), ErrorCode.INDEX_EXISTS);
+            assertRefused(
+                    cluster.admin().createIndex("../a", IndexSettings.DEFAULT, MAPPING), ErrorCode.BAD_INDEX_NAME);
+
+            cluster.admin()
+                    .putMapping("a", List.of(new Mapping.Field("k", FieldType.KEYWORD)))
+                    .join();
+            assertThat(views.get())
+                    .allMatch(index -> index.orElseThrow().mapping().field("k").isPresent());
+            assertRefused(
+                    cluster.admin().putMapping("a", List.of(new Mapping.Field("k", FieldType.LONG))),
+                    ErrorCode.BAD_REQUEST);
+
+            List<GroupInfo> groups = cluster.groups("a");
+            cluster.crash(3);
+            cluster.admin().deleteIndex("a").join();
+            cluster.start(3).awaitGreen();
+            assertThat(views.get()).allMatch(Optional::isEmpty);
+            assertRefused(cluster.admin().deleteIndex("a"), ErrorCode.INDEX_NOT_FOUND);
+            eventually()
+                    .until(() -> groups.stream()
+                            .allMatch(group -> group.members().stream()
+                                    .noneMatch(node -> Files.exists(cluster.folder(number(node), group)))));
+        }
+    }
+
+    @Test
+    void anIndexIsCreatedAlthoughTheMetadatasLeaderHasJustDied() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 4).start(0, 1, 2, 3)) {
+            cluster.crash(number(cluster.awaitGreen().metadataLeader().orElseThrow()));
+            cluster.createIndex("a", 4, 2);
+            cluster.write("a", 40);
+            cluster.awaitHealth(Health.Status.YELLOW);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void anOperatorCanGoOnWithWhatIsLeft() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("copied", 3, 2);
+            cluster.createIndex("single", 3, 0);
+            cluster.write("copied", 60);
+            cluster.write("single", 60);
+            cluster.assertNothingLost("copied");
+            assertRefused(cluster.admin().acceptDataLoss("copied"), ErrorCode.BAD_REQUEST);
+            assertRefused(cluster.admin().acceptMetadataLoss(), ErrorCode.BAD_REQUEST);
+            cluster.crash(0);
+            cluster.write("copied", 40);
+            cluster.crash(1, 2);
+            cluster.start(0);
+            assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.RED);
+
+            cluster.admin().acceptMetadataLoss().join();
+            eventually()
+                    .until(() -> cluster.admin().health().join().copies().stream()
+                                    .filter(copy -> copy.docs().isPresent())
+                                    .count()
+                            == 4);
+            cluster.admin().acceptDataLoss("copied").join();
+            cluster.admin().acceptDataLoss("single").join();
+            assertThat(cluster.state().indices().values()).allMatch(index -> index.epoch() == 1);
+            assertThat(cluster.count("copied")).isEqualTo(60);
+            assertThat(cluster.count("single")).isBetween(1L, 59L);
+
+            // The others return with the writes that were given up, and must not bring them back.
+            cluster.start(1, 2).awaitGreen();
+            cluster.assertEveryCopyHas("copied", 60);
+        }
+    }
+
+    @Test
+    void theBulletinOutlivesItsLogAndLeavesTheStateAlone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            int leader = number(cluster.awaitGreen().metadataLeader().orElseThrow());
+            Bulletin bulletin = cluster.node(leader).bulletin();
+            long term = bulletin.leadingTerm().orElseThrow();
+            long version = cluster.node(leader).catalog().state().version();
+            CompletableFuture.allOf(IntStream.range(0, 600)
+                            .mapToObj(_ -> bulletin.post(term, new byte[2000]))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .join();
+            bulletin.post(term, new byte[] {7}).join();
+            assertThat(cluster.node(leader).catalog().state().version()).isEqualTo(version);
+            assertThat(bulletin.post(term + 1, new byte[] {8})).failsWithin(TestCluster.PATIENCE);
+
+            cluster.crash(0, 1, 2);
+            cluster.wipe(leader);
+            cluster.start(0, 1, 2).awaitGreen();
+            eventually()
+                    .until(() -> IntStream.range(0, 3)
+                            .allMatch(node ->
+                                    Arrays.equals(cluster.node(node).bulletin().current(), new byte[] {7})));
+        }
+    }
+
+    private static void assertRefused(CompletableFuture<Void> call, ErrorCode code) {
+        assertThatThrownBy(call::join)
+                .satisfies(failure -> assertThat(CutlineException.of(failure).code())
+                        .as(failure.toString())
+                        .isEqualTo(code));
+    }
+}

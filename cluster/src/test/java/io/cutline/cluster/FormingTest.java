@@ -1,0 +1,117 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.PATIENCE;
+import static io.cutline.cluster.TestCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.Health;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FormingTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void sixNodesFormOneClusterWithFiveVoters() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 6).start(5, 3, 1, 0, 2, 4)) {
+            Health health = cluster.awaitGreen();
+            assertThat(health.state().nodes()).hasSize(6);
+            assertThat(health.state().metadata().members()).hasSize(5);
+            assertThat(IntStream.range(0, 6)
+                            .mapToObj(node -> cluster.node(node).clusterId())
+                            .distinct())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aSingleSeedGrowsAndIsNotMisledByAnOldOrEmptyDisk() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 2, 2);
+            cluster.write("a", 20);
+            assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.YELLOW);
+            Optional<UUID> id = cluster.node(0).clusterId();
+            cluster.stop(0);
+            Path fromItsTimeAlone = cluster.copyDisk(0);
+
+            cluster.start(0, 1, 2);
+            assertThat(cluster.awaitGreen().state().metadata().members()).hasSize(3);
+            cluster.write("a", 20);
+
+            cluster.crash(0);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.start(0).awaitGreen();
+            cluster.assertNothingLost("a");
+
+            cluster.crash(0);
+            cluster.wipe(0);
+            cluster.start(0).awaitGreen();
+            assertThat(cluster.node(0).clusterId()).isEqualTo(id);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void theFirstSeedWipedAfterAPowerCutWaitsForTheOthers() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 4, 2);
+            cluster.write("a", 100);
+            Optional<UUID> id = cluster.node(0).clusterId();
+            cluster.crash(0, 1, 2);
+            cluster.wipe(0);
+
+            cluster.start(0);
+            assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.RED);
+            assertThat(cluster.node(0).clusterId()).isEmpty();
+
+            cluster.start(1, 2).awaitGreen();
+            assertThat(cluster.node(0).clusterId()).isEqualTo(id);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void aFolderOfAnotherClusterAndASecondNodeOfOneNameAreRefused() throws IOException {
+        try (TestCluster other = new TestCluster(root.resolve("other"), 1).start(0);
+                TestCluster cluster = new TestCluster(root.resolve("ours"), 2).start(0, 1)) {
+            other.awaitGreen();
+            other.stop(0);
+            cluster.awaitGreen();
+            assertThat(cluster.startAs(2, "n1", cluster.disk(2)).refused())
+                    .succeedsWithin(PATIENCE)
+                    .asString()
+                    .contains("another node named n1");
+            cluster.crash(2, 0);
+
+            assertThat(cluster.startAs(0, "n0", other.disk(0)).refused())
+                    .succeedsWithin(PATIENCE)
+                    .asString()
+                    .contains("belongs to cluster");
+            assertThat(cluster.node(1).refused()).isNotDone();
+            cluster.crash(0);
+            cluster.start(0).awaitGreen();
+        }
+    }
+
+    @Test
+    void nodesFindEachOtherAtNewAddresses() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0, 1, 2)) {
+            eventually().until(() -> cluster.state().metadata().members().size() == 3);
+            cluster.createIndex("a", 3, 2);
+            cluster.write("a", 30);
+            cluster.crash(0, 1, 2);
+            cluster.startAs(3, "n1", cluster.disk(1));
+            cluster.startAs(4, "n2", cluster.disk(2));
+            cluster.start(0).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.eventually;
+import static io.cutline.cluster.TestCluster.number;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RecoveryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aNewNodeGetsAShareAndADrainedOneGivesUpAll() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 6, 2);
+            cluster.write("a", 200);
+            cluster.start(3);
+            eventually()
+                    .until(() -> cluster.groups("a").stream()
+                                    .filter(group ->
+                                            !group.moving() && group.members().contains("n3"))
+                                    .count()
+                            == 2);
+
+            List<GroupInfo> groups = cluster.state().groups().toList();
+            cluster.admin().drain("n1", true).join();
+            cluster.write("a", 200);
+            eventually().until(() -> groups.stream().noneMatch(group -> Files.exists(cluster.folder(1, group))));
+            cluster.stop(1);
+            eventually().until(() -> !cluster.state().isUp("n1"));
+            cluster.admin().forgetNode("n1").join();
+            assertThat(cluster.awaitGreen().state().nodes()).containsOnlyKeys("n0", "n2", "n3");
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void theCopiesOfANodeThatStaysAwayAreRebuilt() throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 4, 2);
+            cluster.write("a", 200);
+            cluster.crash(0);
+            assertThat(cluster.admin().health().join().status()).isNotEqualTo(Health.Status.GREEN);
+            eventually()
+                    .until(() -> cluster.state()
+                            .groups()
+                            .noneMatch(group -> group.hosts().contains("n0")));
+            cluster.awaitGreen();
+            cluster.write("a", 200);
+
+            cluster.start(0);
+            eventually()
+                    .until(() -> cluster.node(1)
+                                    .catalog()
+                                    .state()
+                                    .dataGroups()
+                                    .filter(group ->
+                                            !group.moving() && group.members().contains("n0"))
+                                    .count()
+                            == 3);
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void leadershipIsHandedOverAtAStopAndComesBack() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 3, 2);
+            cluster.write("a", 30);
+            cluster.stop(2);
+            cluster.write("a", 30);
+            cluster.start(2).awaitGreen();
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(cluster.admin().health().join().copies())
+                                    .filteredOn(Health.Copy::leader)
+                                    .extracting(copy -> copy.node().orElseThrow())
+                                    .containsExactlyInAnyOrder("n0", "n1", "n2"));
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void damagedCopiesAreRebuiltFromPeers() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 500);
+            cluster.assertNothingLost("a");
+            GroupInfo group = cluster.groups("a").getFirst();
+            cluster.stop(1);
+            flipAByte(largestShardFile(cluster.folder(1, group)));
+            Files.writeString(cluster.folder(1, cluster.state().metadata()).resolve("checkpoint"), "not a checkpoint");
+            cluster.start(1).awaitGreen();
+            cluster.assertNothingLost("a");
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(cluster.disk(1).resolve("damaged")).isEmptyDirectory());
+
+            // Damage to a copy that is open is found in the background.
+            cluster.node(2).data().checkpointNow();
+            Path rotten = largestShardFile(cluster.folder(2, group));
+            Path witness = Files.createFile(cluster.folder(2, group).resolve("witness"));
+            flipAByte(rotten);
+            eventually().until(() -> Files.notExists(witness));
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    void anOnlyCopyIsNeverReplacedByAnEmptyOne() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            cluster.write("a", 100);
+            GroupInfo group = cluster.groups("a").getFirst();
+            int host = number(group.members().getFirst());
+            cluster.stop(host);
+            Path sound = cluster.copyDisk(host);
+
+            Path damaged = largestShardFile(cluster.folder(host, group));
+            flipAByte(damaged);
+            cluster.start(host);
+            awaitRed(cluster, "CorruptCopyException");
+            assertThat(damaged).exists();
+
+            cluster.crash(host);
+            cluster.wipe(host);
+            cluster.start(host);
+            awaitRed(cluster, "no intact copy answers");
+
+            cluster.crash(host);
+            cluster.restoreDisk(host, sound);
+            cluster.start(host).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    private static void awaitRed(TestCluster cluster, String problem) {
+        eventually().untilAsserted(() -> {
+            Health health = cluster.admin().health().join();
+            assertThat(health.problems()).anyMatch(text -> text.contains(problem));
+            assertThat(health.status()).isEqualTo(Health.Status.RED);
+        });
+    }
+
+    private static Path largestShardFile(Path folder) throws IOException {
+        try (Stream<Path> files = Files.walk(folder)) {
+            return files.filter(file -> file.getParent().endsWith("shard-0"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+    }
+
+    private static void flipAByte(Path file) throws IOException {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            ByteBuffer one = ByteBuffer.allocate(1);
+            channel.read(one, channel.size() / 2);
+            channel.write(ByteBuffer.wrap(new byte[] {(byte) ~one.get(0)}), channel.size() / 2);
+        }
+    }
+}

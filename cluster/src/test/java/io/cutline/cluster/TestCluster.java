@@ -1,0 +1,215 @@
+package io.cutline.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import org.awaitility.core.ConditionFactory;
+
+/** Real nodes in this JVM, with sockets and disks, known by number. It remembers each acknowledged document. */
+final class TestCluster implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(90);
+    static final Mapping MAPPING = new Mapping(List.of(new Mapping.Field("n", FieldType.LONG)));
+    private static final int FIRST_PORT = 12_200;
+    private static final int PORTS = 10;
+
+    private final Path root;
+    private final ServerSocket reservation = reservePorts();
+    private final Map<Integer, ClusterNode> running = new ConcurrentHashMap<>();
+    private final Map<String, Long> acknowledged = new HashMap<>();
+    private final List<String> seeds;
+    private Duration rebuildAfter = Duration.ofMinutes(10);
+
+    /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. */
+    TestCluster(Path root, int seeds) {
+        this.root = root;
+        this.seeds = IntStream.range(0, seeds)
+                .mapToObj(node -> "localhost:" + port(node))
+                .toList();
+    }
+
+    /** Holding a block's first port keeps other tests off it, also while a node is down. */
+    private static ServerSocket reservePorts() {
+        for (int port = FIRST_PORT; ; port += PORTS) {
+            try {
+                return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+            } catch (IOException taken) {
+                assertThat(port).as("a free block of ports").isLessThan(FIRST_PORT + 79 * PORTS);
+            }
+        }
+    }
+
+    static ConditionFactory eventually() {
+        return await().atMost(PATIENCE);
+    }
+
+    static String name(int node) {
+        return "n" + node;
+    }
+
+    static int number(String name) {
+        return Integer.parseInt(name.substring(1));
+    }
+
+    private int port(int node) {
+        return reservation.getLocalPort() + 1 + node;
+    }
+
+    Path disk(int node) {
+        return root.resolve(name(node));
+    }
+
+    Path folder(int node, GroupInfo group) {
+        return disk(node).resolve("groups").resolve(group.id().toString());
+    }
+
+    TestCluster rebuildAfter(Duration time) {
+        rebuildAfter = time;
+        return this;
+    }
+
+    TestCluster start(int... nodes) throws IOException {
+        for (int node : nodes) {
+            startAs(node, name(node), disk(node));
+        }
+        return this;
+    }
+
+    ClusterNode startAs(int node, String name, Path disk) throws IOException {
+        InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node));
+        NodeConfig config = new NodeConfig(name, disk, bind, "127.0.0.1:" + port(node), "", "", seeds, rebuildAfter);
+        running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
+        return node(node);
+    }
+
+    ClusterNode node(int node) {
+        return running.get(node);
+    }
+
+    private ClusterNode any() {
+        return node(Collections.min(running.keySet()));
+    }
+
+    Admin admin() {
+        return any().admin();
+    }
+
+    ClusterState state() {
+        return any().catalog().state();
+    }
+
+    List<GroupInfo> groups(String index) {
+        return state().requireIndex(index).groups();
+    }
+
+    void crash(int... nodes) {
+        Arrays.stream(nodes).parallel().forEach(node -> running.remove(node).halt());
+    }
+
+    void stop(int node) {
+        running.remove(node).close();
+    }
+
+    void wipe(int node) throws IOException {
+        IOUtils.rm(disk(node));
+    }
+
+    Path copyDisk(int node) throws IOException {
+        Path copy = root.resolve("copy-of-" + name(node));
+        try (Stream<Path> files = Files.walk(disk(node))) {
+            for (Path file : files.toList()) {
+                Files.copy(file, copy.resolve(disk(node).relativize(file)));
+            }
+        }
+        return copy;
+    }
+
+    void restoreDisk(int node, Path copy) throws IOException {
+        wipe(node);
+        Files.move(copy, disk(node));
+    }
+
+    Health awaitHealth(Health.Status status) {
+        running.values().forEach(node -> assertThat(node.joined()).succeedsWithin(PATIENCE));
+        Health health = admin().awaitHealth(status, PATIENCE).join();
+        assertThat(health.status().isAtLeast(status))
+                .as("%s, but: %s", status, health.problems())
+                .isTrue();
+        return health;
+    }
+
+    Health awaitGreen() {
+        return awaitHealth(Health.Status.GREEN);
+    }
+
+    void createIndex(String name, int shards, int replicas) {
+        admin().createIndex(name, new IndexSettings(shards, replicas, 1000, 65_000), MAPPING)
+                .join();
+    }
+
+    /** Adds new documents, all of which must be acknowledged. */
+    void write(String index, int count) {
+        long first = acknowledged.getOrDefault(index, 0L);
+        List<Write> writes = LongStream.range(first, first + count)
+                .<Write>mapToObj(n -> new Write.Index(
+                        "d" + n, ("{\"n\":" + n + "}").getBytes(StandardCharsets.UTF_8), Optional.empty()))
+                .toList();
+        assertThat(any().documents().write(state().requireIndex(index), writes).join())
+                .allMatch(WriteResult.Applied.class::isInstance);
+        acknowledged.put(index, first + count);
+    }
+
+    long count(String index) {
+        return any().documents().count(state().requireIndex(index)).join();
+    }
+
+    /** The leaders have every acknowledged document, and so in time has each copy. */
+    void assertNothingLost(String index) {
+        assertEveryCopyHas(index, acknowledged.get(index));
+    }
+
+    void assertEveryCopyHas(String index, long expected) {
+        assertThat(count(index)).isEqualTo(expected);
+        eventually()
+                .untilAsserted(() -> assertThat(admin().health().join().copies().stream()
+                                .filter(copy -> copy.index().equals(index))
+                                .mapToLong(copy -> copy.docs().orElse(0))
+                                .sum())
+                        .isEqualTo(expected
+                                * (state().requireIndex(index).settings().replicas() + 1)));
+    }
+
+    @Override
+    public void close() throws IOException {
+        crash(running.keySet().stream().mapToInt(node -> node).toArray());
+        reservation.close();
+    }
+}

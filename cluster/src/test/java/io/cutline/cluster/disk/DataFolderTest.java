@@ -1,0 +1,78 @@
+package io.cutline.cluster.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.cluster.state.GroupInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    private static final Roster ROSTER =
+            new Roster(3, GroupInfo.unstarted(new UUID(1, 2), 0, 0, List.of("a")), Map.of("a", "host:1"));
+
+    @TempDir
+    Path root;
+
+    @BeforeEach
+    void join() throws IOException {
+        try (DataFolder folder = DataFolder.open(root, "a")) {
+            folder.writeRoster(ROSTER);
+            folder.copy(ROSTER.cluster()).create();
+        }
+    }
+
+    @Test
+    void oneNodeAtATimeAndOnlyItsOwner() throws IOException {
+        try (DataFolder _ = DataFolder.open(root, "a")) {
+            assertRefused("a", "in use by another node");
+        }
+        assertRefused("b", "belongs to node a, not to b");
+        DataFolder.open(root, "a").close();
+    }
+
+    @Test
+    void oneDamagedIdentityFileIsSurvivedAndTwoAreRefused() throws IOException {
+        Files.writeString(root.resolve("node"), "what was once a record");
+        try (DataFolder folder = DataFolder.open(root, "a")) {
+            assertThat(folder.readRoster()).contains(ROSTER);
+        }
+        Files.writeString(root.resolve("node"), "");
+        Files.writeString(root.resolve("node.spare"), "");
+        assertRefused("a", "damaged identity files");
+    }
+
+    @Test
+    void copiesOfNoKnownOwnerAreRefused() throws IOException {
+        Files.delete(root.resolve("node"));
+        Files.delete(root.resolve("node.spare"));
+        assertRefused("a", "holds copies");
+    }
+
+    @Test
+    void whatWasFirstSetAsideOutlivesAFailedRebuild() throws IOException {
+        try (DataFolder folder = DataFolder.open(root, "a")) {
+            CopyFolder copy = folder.copy(ROSTER.cluster());
+            Files.writeString(copy.path().resolve("data"), "original");
+            copy.setAside();
+            copy.create();
+            copy.setAside();
+            assertThat(root.resolve("damaged/" + ROSTER.cluster() + "/data")).hasContent("original");
+            copy.delete();
+            assertThat(folder.groups()).isEmpty();
+        }
+    }
+
+    private void assertRefused(String node, String why) {
+        assertThatThrownBy(() -> DataFolder.open(root, node))
+                .isInstanceOf(IOException.class)
+                .hasMessageContaining(why);
+    }
+}

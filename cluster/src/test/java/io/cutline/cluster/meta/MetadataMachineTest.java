@@ -1,0 +1,98 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetadataMachineTest {
+    @TempDir
+    Path folder;
+
+    private long index;
+
+    @Test
+    void aResentRequestIsAppliedOnceAlsoOnACopyBuiltFromASnapshot(@TempDir Path received, @TempDir Path other)
+            throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        MetadataMachine.Request delete = request(new Command.DeleteIndex("a"));
+        apply(machine, create("a", Mapping.EMPTY));
+        Object outcome = apply(machine, delete);
+        apply(machine, create("a", Mapping.EMPTY));
+        while (machine.durable().equals(Machine.Position.NONE)) {
+            apply(machine, new MetadataMachine.Post(new byte[] {1}));
+        }
+        try (Machine.Snapshot snapshot = machine.snapshot()) {
+            for (Map.Entry<String, Path> file : snapshot.files().entrySet()) {
+                Files.copy(file.getValue(), received.resolve(file.getKey()));
+            }
+        }
+        new MetadataMachine(other, () -> {}).install(received);
+
+        MetadataMachine rebuilt = new MetadataMachine(other, () -> {});
+        assertThat(apply(rebuilt, delete)).isEqualTo(outcome);
+        assertThat(rebuilt.state()).isEqualTo(machine.state());
+        assertThat(rebuilt.state().version()).isEqualTo(3);
+        assertThat(rebuilt.bulletin()).containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "", ".", "..", "../x", "a/b", "a\\b", "Orders", "_a", "-a", "+a", "a b", "a,b", "a*", "a:b", "a#",
+                "a\0b"
+            })
+    void aBadNameIsRefused(String name) throws IOException {
+        assertRefused(create(name, Mapping.EMPTY), ErrorCode.BAD_INDEX_NAME);
+    }
+
+    @Test
+    void tooLongANameOrTooManyFieldsAreRefused() throws IOException {
+        assertRefused(create("é".repeat(128), Mapping.EMPTY), ErrorCode.BAD_INDEX_NAME);
+        assertRefused(
+                create(
+                        "a",
+                        new Mapping(IntStream.range(0, 1001)
+                                .mapToObj(i -> new Mapping.Field("f" + i, FieldType.LONG))
+                                .toList())),
+                ErrorCode.BAD_REQUEST);
+    }
+
+    private void assertRefused(MetadataMachine.Request request, ErrorCode code) throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        assertThat(apply(machine, request))
+                .isInstanceOfSatisfying(
+                        MetadataMachine.Refused.class,
+                        refused -> assertThat(refused.code()).isEqualTo(code.name()));
+        assertThat(machine.state()).isEqualTo(ClusterState.EMPTY);
+    }
+
+    private Object apply(MetadataMachine machine, MetadataMachine.Entry entry) {
+        return machine.apply(new Machine.Position(1, ++index), MetadataMachine.Entry.ENCODING.encode(entry));
+    }
+
+    private static MetadataMachine.Request create(String name, Mapping mapping) {
+        return request(new Command.CreateIndex(
+                new IndexInfo(name, UUID.randomUUID(), 0, false, IndexSettings.DEFAULT, mapping, List.of())));
+    }
+
+    private static MetadataMachine.Request request(Command command) {
+        return new MetadataMachine.Request(UUID.randomUUID(), command);
+    }
+}

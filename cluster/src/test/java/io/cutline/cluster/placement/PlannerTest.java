@@ -1,0 +1,227 @@
+package io.cutline.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Mapping;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Random histories of nodes and indices, with moves that end at random times. Every plan is checked as it is made. */
+class PlannerTest {
+    private static final int HISTORIES = Integer.getInteger("histories", 200);
+
+    private final long seed = Long.getLong("seed", new Random().nextLong());
+
+    @Test
+    void aNewIndexIsEvenAndCoversEachShardOnce() {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int run = 0; run < 2000; run++) {
+            int nodes = random.nextInt(1, random.nextBoolean() ? 10 : 200);
+            IndexSettings settings =
+                    new IndexSettings(random.nextInt(1, random.nextBoolean() ? 10 : 600), random.nextInt(4), 1000, 1);
+            World world = new World(random, nodes);
+            List<GroupInfo> groups = Layout.groups(world.state, settings, random);
+            String story = "seed %d: %s on %d nodes".formatted(seed, settings, nodes);
+            assertThat(groups.stream()
+                            .flatMapToInt(group ->
+                                    IntStream.range(0, group.shardCount()).map(i -> group.firstShard() + i))
+                            .toArray())
+                    .as(story)
+                    .isEqualTo(IntStream.range(0, settings.shards()).toArray());
+            assertThat(groups)
+                    .as(story)
+                    .allMatch(group -> group.shardCount() >= 1
+                            && group.shardCount() <= 100
+                            && Set.copyOf(group.members()).size() == Math.min(nodes, settings.replicas() + 1));
+            assertThat(world.gap(Tally.copies(groups.stream()))).as(story).isLessThanOrEqualTo(1);
+            assertThat(world.gap(Tally.leaders(groups.stream()))).as(story).isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void plansAreSafeAndComeToRestRepairedAndEven() {
+        for (long history = seed; history < seed + HISTORIES; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, random.nextInt(1, 9));
+            try {
+                for (int step = 0; step < 60; step++) {
+                    world.upset();
+                    world.plan();
+                    world.finishMoves(0.3);
+                }
+                world.calmDown();
+                world.assertRepairedAndEven();
+            } catch (AssertionError e) {
+                throw new AssertionError("with -Dseed=" + history + " in " + world.state, e);
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatIsBrieflyDownKeepsItsCopies() {
+        World world = new World(new SplittableRandom(seed), 6);
+        world.createIndex(480, 2);
+        world.calmDown();
+        world.put(world.state.nodes().get("n2").asDown());
+        assertThat(world.plan()).as("seed %d", seed).isEmpty();
+        world.gone.add("n2");
+        assertThat(world.plan()).as("seed %d", seed).isNotEmpty();
+    }
+
+    private static final class World {
+        final RandomGenerator random;
+        final Set<String> gone = new TreeSet<>();
+        ClusterState state = new ClusterState(
+                1, Map.of(), Map.of(), ClusterState.EMPTY.metadata().settledOn(List.of("n0")));
+
+        World(RandomGenerator random, int nodes) {
+            this.random = random;
+            IntStream.range(0, nodes).forEach(_ -> addNode());
+        }
+
+        void addNode() {
+            put(new NodeInfo("n" + state.nodes().size(), "", "", "", true, false));
+        }
+
+        void put(NodeInfo node) {
+            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+            nodes.put(node.name(), node);
+            state = state.withNodes(nodes);
+        }
+
+        void bringUp(NodeInfo node) {
+            gone.remove(node.name());
+            put(new NodeInfo(node.name(), "", "", "", true, node.draining()));
+        }
+
+        void createIndex(int shards, int replicas) {
+            if (!Layout.takers(state).isEmpty()) {
+                IndexSettings settings = new IndexSettings(shards, replicas, 1000, 1);
+                state = state.withIndex(new IndexInfo(
+                        "i" + state.indices().size(),
+                        new UUID(0, 0),
+                        0,
+                        false,
+                        settings,
+                        Mapping.EMPTY,
+                        Layout.groups(state, settings, random)));
+            }
+        }
+
+        void upset() {
+            NodeInfo node = state.nodes().get("n" + random.nextInt(state.nodes().size()));
+            switch (random.nextInt(14)) {
+                case 0 -> addNode();
+                case 1, 2 -> createIndex(random.nextInt(1, random.nextBoolean() ? 4 : 500), random.nextInt(3));
+                case 3 -> put(node.asDown());
+                case 4 -> {
+                    put(node.asDown());
+                    gone.add(node.name());
+                }
+                case 5 -> put(node.withDraining(!node.draining()));
+                case 6, 7, 8, 9 -> bringUp(node);
+                default -> {}
+            }
+        }
+
+        List<GroupChange> plan() {
+            List<GroupChange> changes = Planner.plan(state, gone, random);
+            assertThat(changes).extracting(GroupChange::from).doesNotHaveDuplicates();
+            changes.forEach(change -> assertSafe(change.from(), change.to()));
+            Tally arrivals = Tally.of(changes.stream()
+                    .filter(change -> change.from().started() && change.from().shardCount() > 0)
+                    .flatMap(change -> change.to().target().stream()
+                            .filter(node -> !change.from().hosts().contains(node))));
+            assertThat(state.nodes().keySet()).allMatch(node -> arrivals.get(node) <= Planner.MAX_ARRIVALS_PER_NODE);
+            state = state.withChanges(changes);
+            return changes;
+        }
+
+        void assertSafe(GroupInfo from, GroupInfo to) {
+            assertThat(to.target()).isNotEmpty().doesNotHaveDuplicates();
+            assertThat(Layout.takers(state))
+                    .containsAll(to.target().stream()
+                            .filter(node -> !from.hosts().contains(node))
+                            .toList());
+            if (from.started()) {
+                assertThat(to.id()).isEqualTo(from.id());
+                assertThat(to.members()).containsExactlyInAnyOrderElementsOf(from.members());
+                assertThat(to.hosts())
+                        .as("only a group's leader may let a copy go")
+                        .containsAll(from.hosts());
+                assertThat(to.target())
+                        .hasSizeGreaterThanOrEqualTo(Math.min(from.members().size(), 3));
+            } else {
+                assertThat(to.id()).isNotEqualTo(from.id());
+            }
+        }
+
+        /** A move can end when a majority of the members, and all the newcomers, are up. */
+        void finishMoves(double chance) {
+            state = state.withChanges(state.groups()
+                    .filter(group ->
+                            group.members().stream().filter(state::isUp).count() * 2
+                                    > group.members().size())
+                    .filter(group -> group.target().stream()
+                            .allMatch(node -> state.isUp(node)
+                                    || (group.started() && group.members().contains(node))))
+                    .filter(_ -> random.nextDouble() < chance)
+                    .map(group -> new GroupChange(group, group.settledOn(group.target())))
+                    .toList());
+        }
+
+        void calmDown() {
+            state.nodes().values().forEach(this::bringUp);
+            while (Layout.takers(state).size() < 3) {
+                addNode();
+            }
+            int rounds = 0;
+            do {
+                finishMoves(1);
+                assertThat(++rounds).as("rounds of planning").isLessThan(500);
+            } while (!plan().isEmpty());
+        }
+
+        void assertRepairedAndEven() {
+            List<String> takers = Layout.takers(state);
+            assertThat(state.groups())
+                    .allMatch(group -> group.started() && !group.moving() && takers.containsAll(group.members()));
+            assertThat(state.metadata().members()).hasSize(Layout.votersAmong(takers.size()));
+            for (IndexInfo index : state.indices().values()) {
+                assertThat(index.groups())
+                        .allMatch(group ->
+                                group.members().size() == index.settings().replicas() + 1);
+                assertThat(gap(Tally.copies(index.groups().stream())))
+                        .as("copies of " + index.name())
+                        .isLessThanOrEqualTo(1);
+                Tally leaders = Tally.leaders(index.groups().stream());
+                assertThat(index.groups())
+                        .as("no leader has two groups more than its follower")
+                        .allMatch(group -> group.members().stream()
+                                .allMatch(node -> leaders.get(group.target().getFirst()) - leaders.get(node) <= 1));
+            }
+            assertThat(gap(Tally.copies(state.dataGroups()))).as("all copies").isLessThanOrEqualTo(1);
+        }
+
+        int gap(Tally tally) {
+            List<Integer> counts = Layout.takers(state).stream().map(tally::get).toList();
+            return Collections.max(counts) - Collections.min(counts);
+        }
+    }
+}
