@@ -1,0 +1,221 @@
+package io.cutline.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.join.plan.Plan;
+import io.cutline.join.worker.ScanReply;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a query costs, and how it ends when it cannot have what it needs. */
+class EngineTest {
+    private static final int ORDERS = 30_000;
+    private static final int SUPPLIERS = 1_000;
+    private static final Mapping MAPPING = new Mapping(
+            List.of(new Mapping.Field("supplier", FieldType.KEYWORD), new Mapping.Field("number", FieldType.INTEGER)));
+    private static final AggregateCall COUNT =
+            new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+
+    private void start(JoinSettings settings) throws IOException {
+        cluster = new TestCluster(folder, settings);
+        cluster.create("orders", MAPPING, 3, 65);
+        cluster.create("suppliers", MAPPING, 2, 65);
+        cluster.load("orders", rows(ORDERS));
+        cluster.load("suppliers", rows(SUPPLIERS));
+    }
+
+    private static List<List<Object>> rows(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(i -> List.<Object>of("s" + i % SUPPLIERS, i))
+                .toList();
+    }
+
+    private static JoinSettings settings(long queryBytes, long nodeBytes, int running, long pageBytes) {
+        return new JoinSettings(queryBytes, nodeBytes, running, 0, 2, pageBytes);
+    }
+
+    /** The rows whose number is below a bound. */
+    private static Plan scan(String index, long below) {
+        Expr filter = Exprs.compare(Op.LT, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, below));
+        return new Plan.Scan(
+                index, MAPPING.fields().stream().map(Mapping.Field::column).toList(), filter, List.of(0, 1));
+    }
+
+    private static Plan join(Plan.Join.Kind kind, Plan left, Plan right) {
+        return new Plan.Join(kind, left, right, List.of(new Plan.Join.Key(0, 0, false)), Expr.TRUE);
+    }
+
+    private static Plan count(Plan input) {
+        return new Plan.Aggregate(input, List.of(), List.of(COUNT));
+    }
+
+    /** Far too many rows to finish. */
+    private static Plan endless() {
+        Plan pairs = new Plan.Join(
+                Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("orders", ORDERS), List.of(), Expr.TRUE);
+        return new Plan.Join(Plan.Join.Kind.INNER, pairs, scan("suppliers", SUPPLIERS), List.of(), Expr.TRUE);
+    }
+
+    @AfterEach
+    void everythingIsFreed() {
+        try {
+            cluster.awaitIdle();
+        } finally {
+            cluster.close();
+        }
+    }
+
+    @Test
+    void theSelectiveSideDrivesWhicheverItIs() throws IOException {
+        start(TestCluster.SETTINGS);
+        for (String node : List.of("n0", "n3")) {
+            Plan fewSuppliers = count(join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 130)));
+            try (Execution execution = cluster.start(node, fewSuppliers)) {
+                assertThat(TestCluster.rows(execution)).containsExactly(List.of(3900L));
+                assertThat(execution.stats().keysPushed()).isEqualTo(130);
+                assertThat(String.join("\n", execution.analysis()))
+                        .contains("Keys: orders.supplier in suppliers.supplier of stage 1, keys=130 in exact batches=2")
+                        .contains("On workers: partial aggregate count(*)");
+            }
+            Plan fewOrders = join(Plan.Join.Kind.LEFT, scan("orders", 7), scan("suppliers", SUPPLIERS));
+            assertThat(String.join("\n", cluster.engine(node).explain(cluster.query(fewOrders, cluster.cut()))))
+                    .contains("Keys: suppliers.supplier in orders.supplier of stage 1");
+        }
+    }
+
+    @Test
+    void anAggregateShipsTheKeysAndNotTheRows() throws IOException {
+        start(TestCluster.SETTINGS);
+        Plan plan = count(join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 60)));
+        try (Execution execution = cluster.start("n3", plan)) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(1800L));
+            // The 1,800 orders alone would take 12,000 bytes.
+            assertThat(execution.stats().bytesShipped()).isBetween(300L, 8000L);
+        }
+    }
+
+    @Test
+    void aStreamResumesOnAnotherCopyWithNoRowRepeatedOrLost() throws IOException {
+        start(settings(1 << 26, 1 << 27, 8, 1));
+        AtomicBoolean killed = new AtomicBoolean();
+        Set<String> midShard = ConcurrentHashMap.newKeySet();
+        cluster.network.loseReplies((node, reply) -> {
+            // The node dies while it answers the request after the one that left a cursor inside a shard.
+            if (reply instanceof ScanReply.Page page) {
+                if (midShard.contains(node) && killed.compareAndSet(false, true)) {
+                    cluster.network.kill(node);
+                } else if (page.remaining().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0)) {
+                    midShard.add(node);
+                }
+            }
+            return false;
+        });
+        try (Execution execution = cluster.start("n3", scan("orders", ORDERS))) {
+            assertThat(TestCluster.rows(execution).stream()
+                            .map(row -> (Long) row.get(1))
+                            .sorted()
+                            .toList())
+                    .isEqualTo(LongStream.range(0, ORDERS).boxed().toList());
+            assertThat(killed).isTrue();
+        }
+    }
+
+    @Test
+    void aShardWithNoCopyFailsTheQueryAndIsNamed() throws IOException {
+        start(TestCluster.SETTINGS);
+        cluster.network.kill("n1");
+        cluster.network.kill("n2");
+        try (Execution execution = cluster.start("n3", count(scan("orders", ORDERS)))) {
+            assertThatThrownBy(execution::next).hasMessageContaining("shard 2, 3 of index orders");
+        }
+    }
+
+    @Test
+    void cancellingStopsTheWorkers() throws IOException {
+        start(TestCluster.SETTINGS);
+        try (Execution execution = cluster.start("n3", count(endless()))) {
+            CompletableFuture<?> reading = CompletableFuture.runAsync(execution::next, Thread::startVirtualThread);
+            await().during(Duration.ofMillis(300))
+                    .atMost(Duration.ofMinutes(1))
+                    .until(() -> cluster.gauge("cutline.scans.running") > 0);
+            execution.cancel(ErrorCode.CANCELLED.error("by the test"));
+            assertThatThrownBy(reading::join).hasMessageContaining("by the test");
+        }
+    }
+
+    @Test
+    void aLimitEndsAnEndlessJoin() throws IOException {
+        start(TestCluster.SETTINGS);
+        Plan plan = new Plan.Sort(
+                endless(), List.of(), new Expr.Literal(Type.BIGINT, 5L), new Expr.Literal(Type.BIGINT, 10L));
+        try (Execution execution = cluster.start("n0", plan)) {
+            assertThat(TestCluster.rows(execution)).hasSize(10);
+        }
+    }
+
+    @Test
+    void aReaderThatStopsHoldsBoundedMemoryAndNoPlace() throws IOException {
+        start(settings(1 << 25, 1 << 26, 1, 1 << 16));
+        try (Execution stalled = cluster.start("n0", endless())) {
+            assertThat(stalled.next()).isPresent();
+            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gauge("cutline.queries.running") == 0);
+            try (Execution other = cluster.start("n0", count(scan("suppliers", 5)))) {
+                assertThat(TestCluster.rows(other)).containsExactly(List.of(5L));
+            }
+            assertThat(stalled.next()).isPresent();
+        }
+    }
+
+    @Test
+    void limitsNameTheirSettings() throws IOException {
+        start(settings(1 << 25, 1 << 26, 1, 1 << 16));
+        Expr none = new Expr.Literal(Type.BIGINT, null);
+        try (Execution sort =
+                cluster.start("n0", new Plan.Sort(endless(), List.of(new SortKey(1, true, true)), none, none))) {
+            assertThatThrownBy(sort::next).hasMessageContaining("cutline.query_memory");
+        }
+        try (Execution first = cluster.start("n0", count(endless()));
+                Execution second = cluster.start("n0", scan("suppliers", 5))) {
+            CompletableFuture.runAsync(first::next, Thread::startVirtualThread);
+            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gauge("cutline.queries.running") == 1);
+            assertThatThrownBy(second::next).hasMessageContaining("cutline.max_queued_queries");
+        }
+    }
+
+    @Test
+    void workersForgetADeadCoordinator() throws IOException {
+        start(settings(1 << 26, 1 << 27, 8, 1));
+        try (Execution execution = cluster.start("n3", scan("orders", ORDERS))) {
+            execution.next();
+            assertThat(cluster.gauge("cutline.fragments.held")).isPositive();
+            cluster.network.kill("n3");
+        }
+    }
+}

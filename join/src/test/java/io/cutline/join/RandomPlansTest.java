@@ -1,0 +1,86 @@
+package io.cutline.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.CutlineException;
+import io.cutline.cut.Cut;
+import io.cutline.join.plan.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Random plans must give the reference's rows, whatever the term cap, the page size and the replies that are lost. */
+class RandomPlansTest {
+    private static final long SEED = Long.getLong("seed", System.nanoTime());
+    private static final int PLANS = Integer.getInteger("plans", 400);
+    private static final Map<String, Integer> SIZES = new TreeMap<>(Map.of("big", 400, "middle", 130, "tiny", 9));
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest(name = "cap {0}, pages of {1} bytes, {2}% of replies lost")
+    @CsvSource({"65000, 8000000, 0", "65, 8000000, 0", "1, 8000000, 0", "65, 1000, 5", "1, 20000, 5", "65000, 1, 5"})
+    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent) throws IOException {
+        long seed = SEED + cap + pageBytes;
+        RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster =
+                new TestCluster(folder, new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes))) {
+            Reference reference = load(cluster, random, cap);
+            Cut cut = cluster.cut();
+            for (var size : SIZES.entrySet()) {
+                // Every copy is now ahead of the cut, and has to rewind.
+                cluster.load(size.getKey(), random.rows(size.getValue() / 2));
+            }
+            Random faults = new Random(seed);
+            cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
+            for (int i = 0; i < PLANS; i++) {
+                Plan plan = random.plan(1 + i % 4);
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                check(engine, cluster.query(plan, cut), reference, "-Dseed=" + SEED + ", plan " + i);
+            }
+            cluster.awaitIdle();
+        }
+    }
+
+    private static Reference load(TestCluster cluster, RandomPlans random, int cap) throws IOException {
+        Map<String, List<List<Object>>> data = new HashMap<>();
+        for (var size : SIZES.entrySet()) {
+            data.put(size.getKey(), random.rows(size.getValue()));
+            cluster.create(size.getKey(), RandomPlans.MAPPING, 1 + data.size() % 3, cap);
+            cluster.load(size.getKey(), data.get(size.getKey()));
+        }
+        return new Reference(data);
+    }
+
+    private static void check(Engine engine, Engine.Query query, Reference reference, String name) {
+        List<List<Object>> expected;
+        try {
+            expected = reference.run(query.plan());
+        } catch (Reference.TooLarge _) {
+            return;
+        }
+        try (Execution execution = engine.start(query)) {
+            List<List<Object>> actual = TestCluster.rows(execution);
+            assertThat(comparable(actual, query.plan()))
+                    .as("%s%n%s", name, String.join("\n", execution.analysis()))
+                    .isEqualTo(comparable(expected, query.plan()));
+        } catch (CutlineException e) {
+            throw new AssertionError(name + ": " + query.plan(), e);
+        }
+    }
+
+    private static List<String> comparable(List<List<Object>> rows, Plan plan) {
+        Stream<String> lines =
+                rows.stream().map(row -> Reference.canonicalRow(row).toString());
+        return (plan instanceof Plan.Sort ? lines : lines.sorted()).toList();
+    }
+}

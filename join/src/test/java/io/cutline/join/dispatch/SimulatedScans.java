@@ -1,0 +1,200 @@
+package io.cutline.join.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.worker.Cursor;
+import io.cutline.join.worker.Packed;
+import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.ScanRequest;
+import io.cutline.join.worker.WorkerCalls;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The real dispatcher against model workers. A model shard has a few key batches of a few numbered rows, and a worker
+ * serves a random amount of it, or refuses it.
+ */
+final class SimulatedScans {
+    static final List<String> WORKERS = List.of("n0", "n1", "n2", "n3", "n4", "n5");
+    static final int SHARDS = 24;
+    private static final int BATCHES = 2;
+    private static final int ROWS_PER_BATCH = 3;
+    static final List<Long> ALL_ROWS =
+            LongStream.range(0, SHARDS * BATCHES * ROWS_PER_BATCH).boxed().toList();
+
+    /** A scan that has ended, with its rows in rising order, or its failure. */
+    record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, Traffic traffic) {}
+
+    final Simulation sim;
+    final List<Result> results = new ArrayList<>();
+    final Memory memory = Memory.ofNode(Long.MAX_VALUE);
+    final Map<String, Integer> requestsByNode = new TreeMap<>();
+    final Map<String, ScanReply.Reason> refusing = new HashMap<>();
+    /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
+    double fickleness;
+
+    Duration serviceTime = Duration.ofMillis(2);
+    private final IndexInfo index;
+    private final Dispatcher dispatcher;
+    private int started;
+
+    SimulatedScans(long seed) {
+        sim = new Simulation(seed);
+        List<GroupInfo> groups = new ArrayList<>();
+        for (int group = 0; group < SHARDS / 2; group++) {
+            List<String> members = IntStream.range(group, group + 3)
+                    .mapToObj(i -> WORKERS.get(i % 6))
+                    .toList();
+            groups.add(new GroupInfo(new UUID(1, group), 2 * group, 2, members, members));
+        }
+        index = new IndexInfo(
+                "orders", new UUID(0, 0), 0, true, new IndexSettings(SHARDS, 2, 1000, 10), Mapping.EMPTY, groups);
+        WORKERS.forEach(this::startWorker);
+        SimNode coordinator = sim.start("coordinator");
+        dispatcher = new Dispatcher(coordinator, coordinator, new Catalog() {
+            @Override
+            public ClusterState state() {
+                return ClusterState.EMPTY;
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> sync() {
+                return CompletableFuture.completedFuture(state());
+            }
+        });
+    }
+
+    SimNode node(String name) {
+        return sim.node(name).orElseThrow();
+    }
+
+    void startWorker(String name) {
+        SimNode node = sim.start(name);
+        Set<UUID> kept = new HashSet<>();
+        Transport.Handler<ScanRequest, ScanReply> handler = (_, request) -> {
+            requestsByNode.merge(name, 1, Integer::sum);
+            CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+            boolean forgotten = request.fragment().isEmpty() && (!kept.contains(request.scan()) || fickle());
+            kept.add(request.scan());
+            node.schedule(
+                    serviceTime, () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request)));
+            return reply;
+        };
+        node.serve(WorkerCalls.SCAN, handler);
+        node.serve(WorkerCalls.BULK_SCAN, handler);
+        node.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
+        node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
+    }
+
+    private boolean fickle() {
+        return sim.random().nextDouble() < fickleness;
+    }
+
+    private ScanReply page(String node, ScanRequest request) {
+        List<Long> rows = new ArrayList<>();
+        List<Cursor> remaining = new ArrayList<>();
+        List<ScanReply.Refusal> refusals = new ArrayList<>();
+        for (Cursor cursor : request.cursors()) {
+            if (refusing.containsKey(node) || (fickle() && fickle())) {
+                refusals.add(
+                        new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
+                remaining.add(cursor);
+                continue;
+            }
+            int next = cursor.batch() * ROWS_PER_BATCH + (int) cursor.afterSeqNo() + 1;
+            while (next < BATCHES * ROWS_PER_BATCH && !fickle()) {
+                rows.add((long) cursor.shard() * BATCHES * ROWS_PER_BATCH + next++);
+            }
+            if (next < BATCHES * ROWS_PER_BATCH) {
+                remaining.add(new Cursor(
+                        cursor.shard(), cursor.cutSeqNo(), next / ROWS_PER_BATCH, next % ROWS_PER_BATCH - 1));
+            }
+        }
+        Collections.shuffle(remaining, sim.random());
+        Batch batch = new Batch(rows.size(), List.of(Vector.of(Type.BIGINT, rows)));
+        Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch)));
+        return new ScanReply.Page(
+                packed, remaining, refusals, false, new ScanReply.Work(rows.size(), serviceTime.toNanos()));
+    }
+
+    /** Starts a scan at each interval, and runs until the last has begun. */
+    void load(int count, Duration interval) {
+        for (int i = 0; i < count; i++) {
+            started++;
+            node("coordinator").execute(this::scan);
+            sim.run(interval);
+        }
+    }
+
+    /** Waits for the scans under way, and gives the results since the last call. */
+    List<Result> finish() {
+        assertThat(sim.runUntil(() -> results.size() == started, Duration.ofMinutes(30)))
+                .as("every scan ends")
+                .isTrue();
+        List<Result> ended = List.copyOf(results);
+        results.clear();
+        started = 0;
+        return ended;
+    }
+
+    private void scan() {
+        List<Cursor> cursors = IntStream.range(0, SHARDS)
+                .mapToObj(shard -> Cursor.start(shard, 99))
+                .toList();
+        Packed fragment = Packed.of(Codec.of(String.class), "fragment");
+        UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
+        read(
+                dispatcher.open(new Dispatcher.Job(id, index, cursors, fragment, 0), memory),
+                new ArrayList<>(),
+                sim.nowNanos());
+    }
+
+    private void read(FanOut fanOut, List<Long> rows, long startNanos) {
+        fanOut.next().whenComplete((page, failure) -> {
+            if (failure == null && page.isPresent()) {
+                Batch batch = page.get().unpack(ScanReply.Rows.class).batches().getFirst();
+                Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
+                // A reader that is slow lets pages pile up, and holds back new requests.
+                node("coordinator")
+                        .schedule(Duration.ofMillis(fickle() ? 30 : 0), () -> read(fanOut, rows, startNanos));
+            } else {
+                fanOut.close();
+                results.add(new Result(
+                        rows.stream().sorted().toList(),
+                        Optional.ofNullable(failure).map(CutlineException::of),
+                        Duration.ofNanos(sim.nowNanos() - startNanos),
+                        fanOut.traffic()));
+            }
+        });
+    }
+}
