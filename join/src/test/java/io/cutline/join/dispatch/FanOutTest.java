@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.join.worker.ScanReply;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -46,28 +48,65 @@ class FanOutTest {
             scans.fickleness = random.nextDouble(0.4);
             scans.sim.network().loseMessages(random.nextDouble(0.1));
             scans.sim.network().delayMessages(random.nextDouble(0.3), Duration.ofMillis(random.nextInt(1, 80)));
+            List<Outage> outages = new ArrayList<>();
             for (int fault = 0; fault < 6; fault++) {
-                String victim = SimulatedScans.WORKERS.get(random.nextInt(6));
-                switch (random.nextInt(5)) {
-                    case 0 -> scans.node(victim).crash();
-                    case 1 -> scans.node(victim).pause();
-                    case 2 -> scans.sim.network().block(victim, "coordinator");
-                    case 3 -> scans.refusing.put(victim, ScanReply.Reason.values()[random.nextInt(3)]);
-                    default -> scans.node("coordinator").pause();
-                }
-                scans.load(4, Duration.ofMillis(random.nextInt(1, random.nextBoolean() ? 30 : 1500)));
-                scans.node("coordinator").resume();
-                scans.node(victim).resume();
-                scans.refusing.clear();
-                if (scans.node(victim).hasCrashed()) {
-                    scans.startWorker(victim);
-                }
-                if (random.nextBoolean() || fault == 5) {
-                    scans.sim.network().heal();
+                injectFault(scans, outages, fault == 5);
+            }
+            for (SimulatedScans.Result result : scans.finish()) {
+                if (result.failure().isPresent()) {
+                    assertThat(hadNoCopy(result, outages))
+                            .as("seed %d: %s", seed, result.failure().get())
+                            .isTrue();
+                } else {
+                    assertThat(result.rows()).as("seed %d", seed).isEqualTo(SimulatedScans.ALL_ROWS);
                 }
             }
-            exact(scans, "seed " + seed);
+            assertThat(scans.memory.used()).as("seed %d", seed).isZero();
         }
+    }
+
+    /** A node was out of action. The end is open while a blocked link outlasts its fault. */
+    private record Outage(String node, long fromNanos, AtomicLong toNanos) {}
+
+    private static void injectFault(SimulatedScans scans, List<Outage> outages, boolean last) {
+        RandomGenerator random = scans.sim.random();
+        String victim = SimulatedScans.WORKERS.get(random.nextInt(6));
+        int kind = random.nextInt(5);
+        switch (kind) {
+            case 0 -> scans.node(victim).crash();
+            case 1 -> scans.node(victim).pause();
+            case 2 -> scans.sim.network().block(victim, "coordinator");
+            case 3 -> scans.refusing.put(victim, ScanReply.Reason.values()[random.nextInt(3)]);
+            default -> scans.node("coordinator").pause();
+        }
+        long fromNanos = scans.sim.nowNanos();
+        scans.load(4, Duration.ofMillis(random.nextInt(1, random.nextBoolean() ? 30 : 1500)));
+        long toNanos = scans.sim.nowNanos();
+        if (kind < 4) {
+            outages.add(new Outage(victim, fromNanos, new AtomicLong(kind == 2 ? Long.MAX_VALUE : toNanos)));
+        }
+        scans.node("coordinator").resume();
+        scans.node(victim).resume();
+        scans.refusing.clear();
+        if (scans.node(victim).hasCrashed()) {
+            scans.startWorker(victim);
+        }
+        if (random.nextBoolean() || last) {
+            scans.sim.network().heal();
+            outages.forEach(outage -> outage.toNanos().accumulateAndGet(toNanos, Math::min));
+        }
+    }
+
+    /** Faults can pile up. The only excuse for failing is that all three copies of the named shard were out, for 3 s on end. */
+    private static boolean hadNoCopy(SimulatedScans.Result result, List<Outage> outages) {
+        int shard =
+                Integer.parseInt(result.failure().orElseThrow().getMessage().replaceAll(".*? shard (\\d+).*", "$1"));
+        long sinceNanos = result.endNanos() - Duration.ofSeconds(3).toNanos();
+        return SimulatedScans.members(shard / 2).stream()
+                .allMatch(node -> outages.stream()
+                        .anyMatch(outage -> outage.node().equals(node)
+                                && outage.fromNanos() <= sinceNanos
+                                && outage.toNanos().get() >= result.endNanos()));
     }
 
     @Test

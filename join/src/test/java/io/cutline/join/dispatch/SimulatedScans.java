@@ -53,7 +53,7 @@ final class SimulatedScans {
             LongStream.range(0, SHARDS * BATCHES * ROWS_PER_BATCH).boxed().toList();
 
     /** A scan that has ended, with its rows in rising order, or its failure. */
-    record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, Traffic traffic) {}
+    record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, long endNanos, Traffic traffic) {}
 
     final Simulation sim;
     final List<Result> results = new ArrayList<>();
@@ -72,9 +72,7 @@ final class SimulatedScans {
         sim = new Simulation(seed);
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < SHARDS / 2; group++) {
-            List<String> members = IntStream.range(group, group + 3)
-                    .mapToObj(i -> WORKERS.get(i % 6))
-                    .toList();
+            List<String> members = members(group);
             groups.add(new GroupInfo(new UUID(1, group), 2 * group, 2, members, members));
         }
         index = new IndexInfo(
@@ -92,6 +90,12 @@ final class SimulatedScans {
                 return CompletableFuture.completedFuture(state());
             }
         });
+    }
+
+    static List<String> members(int group) {
+        return IntStream.range(group, group + 3)
+                .mapToObj(i -> WORKERS.get(i % 6))
+                .toList();
     }
 
     SimNode node(String name) {
@@ -193,6 +197,7 @@ final class SimulatedScans {
                         rows.stream().sorted().toList(),
                         Optional.ofNullable(failure).map(CutlineException::of),
                         Duration.ofNanos(sim.nowNanos() - startNanos),
+                        sim.nowNanos(),
                         fanOut.traffic()));
             }
         });
