@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** What a plan means, a row at a time and by nested loops. It shares only scalar expressions with the engine. */
 record Reference(Map<String, List<List<Object>>> indices) {
-    private static final int MOST_ROWS = 20_000;
+    private static final long MOST_ROWS = 20_000;
 
     /** A random plan can ask for more than nested loops should be made to do. */
     static final class TooLarge extends RuntimeException {}

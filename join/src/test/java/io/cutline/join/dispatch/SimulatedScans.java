@@ -124,12 +124,17 @@ final class SimulatedScans {
         return sim.random().nextDouble() < fickleness;
     }
 
+    private boolean fickleTwice() {
+        boolean once = fickle();
+        return once && fickle();
+    }
+
     private ScanReply page(String node, ScanRequest request) {
         List<Long> rows = new ArrayList<>();
         List<Cursor> remaining = new ArrayList<>();
         List<ScanReply.Refusal> refusals = new ArrayList<>();
         for (Cursor cursor : request.cursors()) {
-            if (refusing.containsKey(node) || (fickle() && fickle())) {
+            if (refusing.containsKey(node) || fickleTwice()) {
                 refusals.add(
                         new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
                 remaining.add(cursor);
