@@ -15,6 +15,7 @@ final class Attempt {
     final CompletableFuture<ScanReply> reply;
     private Scheduler.Timer timer = () -> {};
     private boolean open = true;
+    private long silentNanos;
 
     Attempt(String node, List<Part> parts, ScanRequest request, long sentNanos, CompletableFuture<ScanReply> reply) {
         this.node = node;
@@ -31,6 +32,15 @@ final class Attempt {
 
     void watchBy(Scheduler.Timer next) {
         timer = next;
+    }
+
+    /**
+     * How long the node has been silent while this one listened. It adds up the planned pauses between looks, not the
+     * real ones, so that a coordinator which was itself paused blames nobody.
+     */
+    long countSilence(long pauseNanos, long sinceLastWordNanos) {
+        silentNanos = Math.min(silentNanos + pauseNanos, sinceLastWordNanos);
+        return silentNanos;
     }
 
     /** The parts that no later request covers. */

@@ -102,14 +102,9 @@ public final class FanOut implements AutoCloseable {
         Assignment assignment = new Assignment(dispatcher, pace);
         List<GroupInfo> groups = currentGroups();
         for (Part part : unfinished) {
-            if (part.attempts.isEmpty()) {
-                List<String> members = groups.get(part.group).members();
-                if (part.isHopeless(members)) {
-                    throw part.failure(job.index().name());
-                }
-                if (!assignment.add(part, members)) {
-                    retryLater();
-                }
+            if (part.attempts.isEmpty()
+                    && !assignment.add(part, groups.get(part.group).members())) {
+                retryLater();
             }
         }
         assignment.partsByNode().forEach((node, parts) -> {
@@ -146,7 +141,7 @@ public final class FanOut implements AutoCloseable {
     private void send(String node, List<Part> parts) {
         Attempt attempt = requests.send(node, parts);
         traffic = traffic.sent(attempt.request.fragment().map(Packed::size).orElse(0));
-        attempt.watchBy(later(Duration.ofNanos(FIRST_WATCH_NANOS), () -> watch(attempt)));
+        watchAfter(FIRST_WATCH_NANOS, attempt);
         attempt.reply.whenCompleteAsync((reply, error) -> settle(attempt, reply, error), turnstile);
     }
 
@@ -159,7 +154,7 @@ public final class FanOut implements AutoCloseable {
                         requests.close(attempt);
                         requests.forgottenBy(attempt.node);
                     }
-                    case null -> giveUp(attempt, CutlineException.of(error));
+                    case null -> giveUp(attempt, CutlineException.of(error), 0);
                 }
                 advance();
             } catch (RuntimeException e) {
@@ -182,7 +177,7 @@ public final class FanOut implements AutoCloseable {
             page.refusals().stream()
                     .filter(refusal -> group.holds(refusal.shard()))
                     .findFirst()
-                    .ifPresent(refusal -> part.setBack(attempt.node, setback(refusal.reason())));
+                    .ifPresent(refusal -> setBack(part, attempt.node, Part.Setback.of(refusal.reason(), now())));
         }
         unfinished.removeIf(part -> part.cursors().isEmpty());
     }
@@ -210,17 +205,15 @@ public final class FanOut implements AutoCloseable {
         }
     }
 
-    private Part.Setback setback(ScanReply.Reason reason) {
-        long nowNanos = dispatcher.scheduler.nanoTime();
-        return switch (reason) {
-            case BEHIND -> new Part.Setback(nowNanos, ErrorCode.UNAVAILABLE, "behind the cut", true);
-            case EXPIRED -> new Part.Setback(nowNanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false);
-            case NO_TRUSTED_COPY -> new Part.Setback(nowNanos, ErrorCode.UNAVAILABLE, "no trusted copy", false);
-        };
+    private void setBack(Part part, String node, Part.Setback setback) {
+        part.setBack(node, setback);
+        if (part.isHopeless(currentGroups().get(part.group).members(), now())) {
+            throw part.failure(job.index().name());
+        }
     }
 
     /** Fails the scan if any copy would have failed alike. Otherwise the request's parts go elsewhere. */
-    private void giveUp(Attempt attempt, CutlineException error) {
+    private void giveUp(Attempt attempt, CutlineException error, long silentNanos) {
         requests.abandon(attempt);
         boolean passing = switch (error.code()) {
             case OVERLOADED, CANCELLED -> true;
@@ -237,28 +230,32 @@ public final class FanOut implements AutoCloseable {
         if (error instanceof NoReply) {
             peer.failed();
         }
-        var setback = new Part.Setback(dispatcher.scheduler.nanoTime(), error.code(), error.getMessage(), passing);
-        attempt.parts.forEach(part -> part.setBack(attempt.node, setback));
+        var setback = new Part.Setback(now() - silentNanos, now(), error.code(), error.getMessage(), passing);
+        attempt.parts.forEach(part -> setBack(part, attempt.node, setback));
+    }
+
+    private void watchAfter(long pauseNanos, Attempt attempt) {
+        attempt.watchBy(later(Duration.ofNanos(pauseNanos), () -> watch(attempt, pauseNanos)));
     }
 
     /** Looks at a request that is taking its time, and again until it ends. */
-    private void watch(Attempt attempt) {
+    private void watch(Attempt attempt, long pausedNanos) {
         if (!attempt.isOpen()) {
             return;
         }
         Peers.Peer peer = dispatcher.peers.get(attempt.node);
-        if (Math.min(age(attempt), peer.silentNanos()) > DEAD_AFTER_NANOS) {
-            giveUp(attempt, new NoReply(attempt.node, "it answers no ping"));
+        long silentNanos = attempt.countSilence(pausedNanos, peer.silentNanos());
+        if (silentNanos > DEAD_AFTER_NANOS) {
+            giveUp(attempt, new NoReply(attempt.node, "it answers no ping"), silentNanos);
             advance();
             return;
         }
         peer.ping();
         hedge(attempt, peer.isSuspect());
-        long pauseNanos = Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS);
-        attempt.watchBy(later(Duration.ofNanos(pauseNanos), () -> watch(attempt)));
+        watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
-    /** Leaving a suspect node for sound ones is free. Any other hedge must be overdue, and is paid for. */
+    /** Leaving a suspect node is free, for a sound one or to retry one. Any other hedge must be overdue, and is paid for. */
     private void hedge(Attempt attempt, boolean suspect) {
         long patienceNanos = pace.patienceNanos(attempt.request.cursors().size())
                 + NANOS_PER_BYTE * job.fragment().size();
@@ -274,7 +271,8 @@ public final class FanOut implements AutoCloseable {
         boolean paid = !suspect && !hedges.isEmpty() && dispatcher.spendHedge();
         hedges.forEach((node, parts) -> {
             boolean sound = !dispatcher.peers.get(node).isSuspect();
-            if (suspect ? sound || (overdue && dispatcher.spendHedge()) : paid && sound) {
+            boolean free = sound || parts.getFirst().wasSetBackBy(node);
+            if (suspect ? free || (overdue && dispatcher.spendHedge()) : paid && sound) {
                 traffic = traffic.hedged();
                 send(node, parts);
             }
@@ -293,7 +291,11 @@ public final class FanOut implements AutoCloseable {
     }
 
     private long age(Attempt attempt) {
-        return dispatcher.scheduler.nanoTime() - attempt.sentNanos;
+        return now() - attempt.sentNanos;
+    }
+
+    private long now() {
+        return dispatcher.scheduler.nanoTime();
     }
 
     private static List<Cursor> within(GroupInfo group, List<Cursor> cursors) {

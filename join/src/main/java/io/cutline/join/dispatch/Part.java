@@ -3,6 +3,7 @@ package io.cutline.join.dispatch;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.join.worker.Cursor;
+import io.cutline.join.worker.ScanReply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,8 +19,25 @@ final class Part {
     /** A follower may not learn that a write is committed until a new leader is elected. */
     private static final long LONG_PATIENCE_NANOS = Duration.ofSeconds(15).toNanos();
 
-    /** Why a copy gave nothing. It is {@code passing} if the copy is sound and will serve soon. */
-    record Setback(long atNanos, ErrorCode code, String why, boolean passing) {}
+    /** Failures that are further apart than this say nothing of the time between them. */
+    private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A time in which a copy gave nothing, and why. It is {@code passing} if the copy is sound and will serve soon. */
+    record Setback(long fromNanos, long toNanos, ErrorCode code, String why, boolean passing) {
+        static Setback of(ScanReply.Reason refusal, long nanos) {
+            return switch (refusal) {
+                case BEHIND -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "behind the cut", true);
+                case EXPIRED -> new Setback(nanos, nanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false);
+                case NO_TRUSTED_COPY -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "no trusted copy", false);
+            };
+        }
+
+        private Setback followedBy(Setback next) {
+            return next.fromNanos - toNanos > LONGEST_GAP_NANOS
+                    ? next
+                    : new Setback(fromNanos, next.toNanos, next.code, next.why, next.passing);
+        }
+    }
 
     /** The group's position in its index. */
     final int group;
@@ -28,8 +46,6 @@ final class Part {
     private List<Cursor> cursors;
     /** The last from each node, since the cursors last moved. */
     private final Map<String, Setback> setbacks = new TreeMap<>();
-
-    private long stuckSinceNanos;
 
     Part(int group, List<Cursor> cursors) {
         this.group = group;
@@ -51,10 +67,7 @@ final class Part {
     }
 
     void setBack(String node, Setback setback) {
-        if (setbacks.isEmpty()) {
-            stuckSinceNanos = setback.atNanos();
-        }
-        setbacks.put(node, setback);
+        setbacks.merge(node, setback, Setback::followedBy);
     }
 
     boolean wasSetBackBy(String node) {
@@ -70,20 +83,23 @@ final class Part {
         }
         Setback last = setbacks.get(node);
         return last == null
-                || nowNanos - last.atNanos()
-                        >= Math.clamp((last.atNanos() - stuckSinceNanos) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
+                || nowNanos - last.toNanos()
+                        >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
     }
 
-    /** Whether every copy has been failing for so long that the query should. */
-    boolean isHopeless(List<String> members) {
-        long patience = setbacks.values().stream().anyMatch(Setback::passing) ? LONG_PATIENCE_NANOS : PATIENCE_NANOS;
-        for (String node : members) {
-            // Each must have failed after the patience ran out, so that a pause of this node condemns none.
-            if (!wasSetBackBy(node) || setbacks.get(node).atNanos() - stuckSinceNanos < patience) {
-                return false;
-            }
+    /** Whether all the copies have been failing at once, for so long that the query should. */
+    boolean isHopeless(List<String> members, long nowNanos) {
+        if (!setbacks.keySet().containsAll(members)) {
+            return false;
         }
-        return true;
+        List<Setback> all = members.stream().map(setbacks::get).toList();
+        long from = all.stream()
+                .mapToLong(each -> each.fromNanos() - nowNanos)
+                .max()
+                .orElseThrow();
+        long to =
+                all.stream().mapToLong(each -> each.toNanos() - nowNanos).min().orElseThrow();
+        return to - from >= (all.stream().anyMatch(Setback::passing) ? LONG_PATIENCE_NANOS : PATIENCE_NANOS);
     }
 
     CutlineException failure(String index) {
