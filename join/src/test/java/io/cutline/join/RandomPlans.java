@@ -26,22 +26,26 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
             new Mapping.Field("d", FieldType.DOUBLE),
             new Mapping.Field("b", FieldType.BOOLEAN)));
 
-    private static final List<Column> COLUMNS =
-            MAPPING.fields().stream().map(Mapping.Field::column).toList();
+    private static final List<Column> COLUMNS = Stream.concat(
+                    MAPPING.fields().stream().map(Mapping.Field::column), Stream.of(Column.ID))
+            .toList();
     /** The first two have the same hash code, and the last two sort differently by char and by code point. */
     private static final List<String> ODD_TEXT = List.of("Aa", "BB", "", "\uFFFD", "\uD83D\uDE00");
 
+    /** Each row's last value is its id. */
     List<List<Object>> rows(int count) {
-        return Stream.generate(() -> COLUMNS.stream()
-                        .map(column -> random.nextInt(10) == 0 ? null : value(column.type()))
+        return IntStream.range(0, count)
+                .mapToObj(id -> COLUMNS.stream()
+                        .map(column -> column.equals(Column.ID)
+                                ? "" + id
+                                : random.nextInt(10) == 0 ? null : value(column.type()))
                         .toList())
-                .limit(count)
                 .toList();
     }
 
     private Object value(Type type) {
         return switch (type) {
-            case TEXT -> random.nextInt(6) == 0 ? any(ODD_TEXT) : "key" + random.nextInt(120);
+            case TEXT -> random.nextInt(6) == 0 ? any(ODD_TEXT) : "" + random.nextInt(120);
             case INTEGER -> random.nextLong(-5, 100);
             // Some are equal to an integer in their low 32 bits only.
             case BIGINT -> random.nextLong(-5, 100) + (random.nextInt(8) == 0 ? 1L << 32 : 0);

@@ -22,8 +22,12 @@ public record IndexInfo(
         Mapping mapping,
         List<GroupInfo> groups) {
     /** The shard that holds a document. This is part of the format on disk. */
+    public static int shardOf(String id, int shards) {
+        return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
+    }
+
     public int shardOf(String id) {
-        return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), settings.shards());
+        return shardOf(id, settings.shards());
     }
 
     public IndexInfo withMapping(Mapping newer) {

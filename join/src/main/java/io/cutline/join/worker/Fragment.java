@@ -32,9 +32,13 @@ public record Fragment(
         SAMPLE
     }
 
-    public record Target(UUID index, int epoch, int maxTerms) {
+    public record Target(UUID index, int epoch, int shards, int maxTerms) {
         public Target(IndexInfo index) {
-            this(index.uuid(), index.epoch(), index.settings().maxTermsCount());
+            this(
+                    index.uuid(),
+                    index.epoch(),
+                    index.settings().shards(),
+                    index.settings().maxTermsCount());
         }
     }
 

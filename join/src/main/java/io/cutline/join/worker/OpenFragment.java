@@ -88,7 +88,7 @@ final class OpenFragment {
             if (scanners.size() == SCANNERS_KEPT) {
                 scanners.pollFirstEntry();
             }
-            scanners.put(batch, store.scanner(fragment.target().index(), spec));
+            scanners.put(batch, RoutedScanner.of(store, fragment.target(), spec));
         }
         return scanners.get(batch);
     }
