@@ -3,7 +3,10 @@ package io.cutline.harness;
 import io.cutline.harness.bench.BenchCommand;
 import io.cutline.harness.demo.DemoCommand;
 import io.cutline.harness.workload.Share;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Locale;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,6 +19,8 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         subcommands = {BenchCommand.class, DemoCommand.class})
 public final class Main {
+    private static final int FAILED = 4;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -33,6 +38,22 @@ public final class Main {
     private static CommandLine commandLine() {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .registerConverter(Share.class, Share::parse);
+                .registerConverter(Share.class, Share::parse)
+                .setExecutionExceptionHandler((thrown, _, _) -> explain(thrown));
+    }
+
+    /** Trouble with the cluster or the files gets one line. Anything else is a bug, and gets its stack trace. */
+    private static int explain(Exception thrown) throws Exception {
+        Throwable cause = thrown;
+        while (cause instanceof CompletionException) {
+            cause = cause.getCause();
+        }
+        if (cause instanceof IllegalStateException
+                || cause instanceof IOException
+                || cause instanceof UncheckedIOException) {
+            System.err.println("cutline: " + cause.getMessage());
+            return FAILED;
+        }
+        throw thrown;
     }
 }
