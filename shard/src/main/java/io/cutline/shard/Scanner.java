@@ -9,7 +9,7 @@ import java.util.Optional;
 public interface Scanner {
     /**
      * Gives the matching rows whose sequence numbers are above {@code afterSeqNo}, in rising order of those numbers. Every
-     * copy has the same order, so a scan that stopped here can go on elsewhere.
+     * copy has the same order, so a scan that stopped here can go on elsewhere. No page is empty.
      *
      * @return the rows visited: all that a column scan or a posting list touched
      */
@@ -23,7 +23,7 @@ public interface Scanner {
     /**
      * Gives the matching rows of all the readers, in any order and in batches that span shards.
      *
-     * @param first if present, promising rows come early, and rows that sort after the sink's bound may be left out
+     * @param first names a position in the spec's {@code columns}. If present, promising rows come early, and rows that sort after the sink's bound may be left out
      * @return the rows visited
      */
     long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink);

@@ -2,13 +2,12 @@ package io.cutline.shard;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Consumer;
 
 /** What the shards on one node share: key dictionaries, a memory budget, and the threads that flush and merge. */
 public interface ShardStore extends AutoCloseable {
-    record Settings(UUID index, int shard, int maxTermsCount, Duration refreshInterval) {}
+    record Settings(UUID index, int shard, int maxTermsCount) {}
 
     /**
      * Opens the shard in a folder, or creates it where the folder has no commit. Checks every checksum first.

@@ -19,7 +19,7 @@ public final class CachedColumn {
     private long chargedBytes;
     private boolean released;
 
-    public CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
+    CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
         this.cache = cache;
         this.field = field;
         this.source = source;
@@ -49,7 +49,7 @@ public final class CachedColumn {
     }
 
     /** The source has left the shard. Readers that still hold it keep the arrays, outside the budget. */
-    public synchronized void release() {
+    synchronized void release() {
         released = true;
         charge();
     }

@@ -2,103 +2,100 @@ package io.cutline.shard.column;
 
 import java.util.Arrays;
 
-/** A set of codes that a scan can test with one memory read for nearly every row. */
+/**
+ * A set of codes that a scan can test with one memory read for nearly every row.
+ *
+ * <p>Codes that lie close together are told apart by their low bits, so a set bit and a range check are proof. Scattered
+ * codes are hashed, and a set bit is confirmed by binary search.
+ */
 public final class CodeSet {
-    /** A range this wide gets a bit for each code. So does a wider one, if its codes are dense enough. */
+    /** Codes within a range this wide count as close. So do those of a wider one, if there are enough of them. */
     private static final long SMALL_RANGE = 1 << 18;
 
     private static final int RANGE_PER_CODE = 512;
     private static final int HASHED_BITS_PER_CODE = 32;
+    private static final int MIN_BITS = 1 << 12;
     private static final int MAX_BITS = 1 << 29;
 
-    private final long[] sorted;
+    /** Distinct, and sorted if hashed. */
+    private final long[] codes;
+
     private final long min;
     private final long max;
     private final boolean hashed;
-    private final int bitCount;
     private final long[] bits;
 
-    /** Takes over the array. */
-    public CodeSet(long[] codes) {
-        Arrays.sort(codes);
-        sorted = withoutRepeats(codes);
-        min = codes.length == 0 ? 0 : codes[0];
-        max = codes.length == 0 ? -1 : codes[codes.length - 1];
-        long range = codes.length == 0 ? 0 : max - min;
-        hashed = range < 0 || range >= Math.clamp((long) RANGE_PER_CODE * sorted.length, SMALL_RANGE, MAX_BITS);
-        bitCount = hashed
-                ? 2 * Integer.highestOneBit(Math.clamp((long) HASHED_BITS_PER_CODE * sorted.length, 64, MAX_BITS))
-                : (int) range + 1;
-        bits = new long[bitCount / 64 + 1];
-        for (long code : sorted) {
-            int bit = hashed ? Hashing.slot(code, bitCount) : (int) (code - min);
-            bits[bit >>> 6] |= 1L << bit;
+    /** Takes over the array, which may have repeats. */
+    public CodeSet(long[] given) {
+        min = Arrays.stream(given).min().orElse(0);
+        max = Arrays.stream(given).max().orElse(-1);
+        long range = given.length == 0 ? 0 : max - min;
+        hashed = range < 0 || range >= Math.clamp((long) RANGE_PER_CODE * given.length, SMALL_RANGE, MAX_BITS);
+        long bitsNeeded = hashed ? (long) HASHED_BITS_PER_CODE * given.length : range;
+        bits = new long[2 * Integer.highestOneBit(Math.clamp(bitsNeeded, MIN_BITS, MAX_BITS)) / 64];
+        if (hashed) {
+            Arrays.sort(given);
         }
+        int count = 0;
+        for (long code : given) {
+            boolean repeat = hashed ? count > 0 && code == given[count - 1] : hasBit(code);
+            if (!repeat) {
+                given[count++] = code;
+                int bit = bitOf(code);
+                bits[(bit >>> 6) & (bits.length - 1)] |= 1L << bit;
+            }
+        }
+        codes = Arrays.copyOf(given, count);
     }
 
     public CodeSet with(long[] more) {
-        long[] all = Arrays.copyOf(sorted, sorted.length + more.length);
-        System.arraycopy(more, 0, all, sorted.length, more.length);
+        long[] all = Arrays.copyOf(codes, codes.length + more.length);
+        System.arraycopy(more, 0, all, codes.length, more.length);
         return new CodeSet(all);
     }
 
     public int size() {
-        return sorted.length;
+        return codes.length;
     }
 
-    /** The codes in rising order. */
-    public long get(int place) {
-        return sorted[place];
+    /** Each code once, in no particular order. */
+    long get(int place) {
+        return codes[place];
     }
 
     /** False only if no code lies between the two, inclusive. */
     public boolean mayOverlap(long low, long high) {
-        return sorted.length > 0 && low <= max && min <= high;
+        return codes.length > 0 && low <= max && min <= high;
     }
 
     public boolean contains(long code) {
-        if (hashed) {
-            return bit(Hashing.slot(code, bitCount)) != 0 && Arrays.binarySearch(sorted, code) >= 0;
-        }
-        return denseBit(code) != 0;
+        return hasBit(code) && (hashed ? Arrays.binarySearch(codes, code) >= 0 : min <= code && code <= max);
     }
 
     /** Writes the rows from {@code from} up to {@code to} whose codes are in the set, and counts them. NULL is ignored. */
-    public int select(Codes codes, int from, int to, int[] rows) {
+    public int select(Codes column, int from, int to, int[] rows) {
         int count = 0;
-        if (hashed) {
-            for (int row = from; row < to; row++) {
-                if (contains(codes.get(row))) {
-                    rows[count++] = row;
-                }
-            }
-        } else {
-            for (int row = from; row < to; row++) {
-                rows[count] = row;
-                count += denseBit(codes.get(row));
+        for (int row = from; row < to; row++) {
+            if (hasBit(column.get(row))) {
+                rows[count++] = row;
             }
         }
-        return count;
-    }
-
-    /** A code outside the range reads the spare bit past its end, which spares the loop a branch. */
-    private int denseBit(long code) {
-        long offset = code - min;
-        long beyond = (offset | (bitCount - 1 - offset)) >> 63;
-        return bit((int) ((offset & ~beyond) | (bitCount & beyond)));
-    }
-
-    private int bit(int bit) {
-        return (int) (bits[bit >>> 6] >>> bit) & 1;
-    }
-
-    private static long[] withoutRepeats(long[] sorted) {
-        int count = 0;
-        for (long code : sorted) {
-            if (count == 0 || code != sorted[count - 1]) {
-                sorted[count++] = code;
+        // Confirming in a second pass keeps the first to a few instructions a row.
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (contains(column.get(rows[i]))) {
+                rows[kept++] = rows[i];
             }
         }
-        return count == sorted.length ? sorted : Arrays.copyOf(sorted, count);
+        return kept;
+    }
+
+    private boolean hasBit(long code) {
+        int bit = bitOf(code);
+        return (bits[(bit >>> 6) & (bits.length - 1)] >>> bit & 1) != 0;
+    }
+
+    private int bitOf(long code) {
+        return hashed ? Hashing.slot(code, 64 * bits.length) : (int) code;
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
@@ -38,14 +39,25 @@ public final class ColumnCache {
 
     /** Asks for a column. From now on new segments of the index build it before they are served. */
     public SharedField field(UUID index, Column column) {
-        SharedField field = fields.computeIfAbsent(
-                new FieldName(index, column),
-                _ -> new SharedField(column, column.type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null));
+        FieldName name = new FieldName(index, column);
+        SharedField field = fields.get(name);
+        if (field == null) {
+            field = addField(name);
+        }
         field.askedAt(tick());
         return field;
     }
 
-    public List<SharedField> askedFields(UUID index) {
+    private synchronized SharedField addField(FieldName name) {
+        BitSet taken = new BitSet();
+        askedFields(name.index()).forEach(field -> taken.set(field.slot()));
+        Dictionary dictionary = name.column().type() == Type.TEXT ? new Dictionary(dictionaryRoomBytes) : null;
+        SharedField field = new SharedField(name.column(), taken.nextClearBit(0), dictionary);
+        field.askedAt(tick());
+        return fields.computeIfAbsent(name, _ -> field);
+    }
+
+    List<SharedField> askedFields(UUID index) {
         return fields.entrySet().stream()
                 .filter(entry -> entry.getKey().index().equals(index))
                 .map(Map.Entry::getValue)

@@ -12,10 +12,13 @@ public final class Dictionary {
     /** The answer for a value that is absent, or for which there is no room. */
     public static final int NONE = -1;
 
-    private static final int BYTES_PER_ENTRY = 60;
+    private static final int BYTES_PER_ENTRY = 64;
 
     private final AtomicLong roomBytes;
     private volatile String[] values = new String[64];
+    /** Beside the values, so that passing over the wrong one does not fetch it from memory. */
+    private volatile int[] hashes = new int[64];
+
     private volatile int[] table = new int[128];
     private volatile int size;
     private long bytes;
@@ -34,26 +37,54 @@ public final class Dictionary {
         return values[code];
     }
 
-    public int find(String value) {
-        int known = size;
-        int[] slots = table;
-        String[] strings = values;
-        int hash = value.hashCode();
-        for (int slot = Hashing.slot(hash, slots.length); ; slot = (slot + 1) & (slots.length - 1)) {
-            int code = slots[slot] - 1;
-            if (code < 0 || code >= known) {
-                return NONE;
-            }
-            if (strings[code].hashCode() == hash && strings[code].equals(value)) {
-                return code;
+    /**
+     * The codes of those of the values that are present. Each step of a look-up misses the CPU's cache, so each is taken for
+     * all the values in a loop of its own, where the misses overlap.
+     */
+    public long[] findAll(Object[] wanted) {
+        int[] guesses = new int[wanted.length];
+        Arrays.setAll(guesses, i -> wanted[i].hashCode());
+        Arrays.setAll(guesses, i -> probe(guesses[i], null));
+        String[] known = values;
+        int[] lengths = new int[wanted.length];
+        Arrays.setAll(lengths, i -> guesses[i] == NONE ? NONE : known[guesses[i]].length());
+        long[] codes = new long[wanted.length];
+        int count = 0;
+        for (int i = 0; i < wanted.length; i++) {
+            if (guesses[i] != NONE) {
+                String value = (String) wanted[i];
+                codes[count] =
+                        lengths[i] == value.length() && value.equals(known[guesses[i]]) ? guesses[i] : find(value);
+                count += codes[count] == NONE ? 0 : 1;
             }
         }
+        return Arrays.copyOf(codes, count);
     }
 
     /** The value's code, which is added if it is new and there is room. */
     public int intern(String value) {
         int code = find(value);
         return code == NONE ? add(value) : code;
+    }
+
+    private int find(String value) {
+        return probe(value.hashCode(), value);
+    }
+
+    /** The first code with this hash and, unless it is null, this value. */
+    private int probe(int hash, String value) {
+        int known = size;
+        int[] slots = table;
+        int[] knownHashes = hashes;
+        for (int slot = Hashing.slot(hash, slots.length); ; slot = (slot + 1) & (slots.length - 1)) {
+            int code = slots[slot] - 1;
+            if (code < 0 || code >= known) {
+                return NONE;
+            }
+            if (knownHashes[code] == hash && (value == null || value.equals(values[code]))) {
+                return code;
+            }
+        }
     }
 
     private synchronized int add(String value) {
@@ -63,21 +94,25 @@ public final class Dictionary {
         }
         int code = size;
         if (code == values.length) {
-            values = Arrays.copyOf(values, 2 * code);
-        }
-        if (Hashing.isCrowded(table, code + 1)) {
-            int[] larger = new int[2 * table.length];
-            for (int known = 0; known < code; known++) {
-                Hashing.insert(larger, values[known].hashCode(), known);
-            }
-            table = larger;
+            grow();
         }
         values[code] = value;
-        Hashing.insert(table, value.hashCode(), code);
+        hashes[code] = value.hashCode();
+        Hashing.insert(table, hashes[code], code);
         bytes += BYTES_PER_ENTRY + value.length();
         roomBytes.addAndGet(-(BYTES_PER_ENTRY + value.length()));
         size = code + 1;
         return code;
+    }
+
+    private void grow() {
+        values = Arrays.copyOf(values, 2 * size);
+        hashes = Arrays.copyOf(hashes, 2 * size);
+        int[] larger = new int[4 * size];
+        for (int code = 0; code < size; code++) {
+            Hashing.insert(larger, hashes[code], code);
+        }
+        table = larger;
     }
 
     /** Stops growing, and gives its room back. Scans that hold it can still read it. */

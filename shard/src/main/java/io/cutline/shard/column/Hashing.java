@@ -1,6 +1,6 @@
 package io.cutline.shard.column;
 
-/** The one hash function of this package's tables, whose sizes are powers of two. */
+/** The one hash function of this package's tables, whose sizes are powers of two, and which are at most half full. */
 final class Hashing {
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -17,10 +17,5 @@ final class Hashing {
             slot = (slot + 1) & (table.length - 1);
         }
         table[slot] = place + 1;
-    }
-
-    /** Whether a table is too full for linear probing to stay short. */
-    static boolean isCrowded(int[] table, int entries) {
-        return 3L * entries > 2L * table.length;
     }
 }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 public final class Postings {
     /** What one look-up in the table costs, in keys tested by walking them all. */
-    private static final int LOOK_UP_COST = 12;
+    private static final int LOOK_UP_COST = 24;
 
     private final int rows;
     private final Codes keys;
@@ -44,15 +44,12 @@ public final class Postings {
         return (long) LOOK_UP_COST * codes;
     }
 
-    public long findCost(int codes) {
-        return Math.min(lookUpCost(codes), keys.size());
-    }
-
     /** Looks up each wanted code, or tests each distinct one, whichever is less work. */
     public Chains find(CodeSet wanted) {
-        int[] found = new int[Math.min(wanted.size(), keys.size()) + 1];
+        boolean lookUp = lookUpCost(wanted.size()) < keys.size();
+        int[] found = new int[lookUp ? wanted.size() : keys.size()];
         int count = 0;
-        if (lookUpCost(wanted.size()) < keys.size()) {
+        if (lookUp) {
             for (int i = 0; i < wanted.size(); i++) {
                 found[count] = placeOf(wanted.get(i));
                 count += found[count] < 0 ? 0 : 1;
@@ -70,15 +67,23 @@ public final class Postings {
     /** Adds the chains' rows that lie from {@code from} up to {@code to}. */
     public void collect(Chains chains, int from, int to, RowSet into) {
         int end = Math.min(to, rows);
-        for (int i = 0; i < chains.count(); i++) {
-            int row = firstRows[chains.keys()[i]];
-            while (row < end) {
-                if (row >= from) {
-                    into.add(row);
+        int[] front = new int[chains.count()];
+        Arrays.setAll(front, i -> firstRows[chains.keys()[i]]);
+        // All the chains advance in step, so that their cache misses overlap.
+        int live = front.length;
+        while (live > 0) {
+            int advanced = 0;
+            for (int i = 0; i < live; i++) {
+                int row = front[i];
+                if (row < end) {
+                    if (row >= from) {
+                        into.add(row);
+                    }
+                    front[advanced] = nextRows[row];
+                    advanced += front[advanced] == 0 ? 0 : 1;
                 }
-                int next = nextRows[row];
-                row = next == 0 ? end : next;
             }
+            live = advanced;
         }
     }
 
@@ -147,7 +152,7 @@ public final class Postings {
                 lastRows = Arrays.copyOf(lastRows, capacity);
                 lengths = Arrays.copyOf(lengths, capacity);
             }
-            if (Hashing.isCrowded(table, place + 1)) {
+            if (2 * place == table.length) {
                 table = new int[2 * table.length];
                 for (int known = 0; known < place; known++) {
                     Hashing.insert(table, keys.get(known), known);

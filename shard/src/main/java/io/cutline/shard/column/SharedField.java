@@ -5,11 +5,13 @@ import io.cutline.core.data.Column;
 /** One column of one index, across all of a node's shards. */
 public final class SharedField {
     private final Column column;
+    private final int slot;
     private volatile Dictionary dictionary;
     private volatile long askedAtTick;
     private volatile boolean wantsPostings;
 
-    SharedField(Column column, Dictionary dictionary) {
+    SharedField(Column column, int slot, Dictionary dictionary) {
+        this.slot = slot;
         this.column = column;
         this.dictionary = dictionary;
     }
@@ -19,8 +21,13 @@ public final class SharedField {
     }
 
     /** Whether a scan has used postings of this column, so that a new segment should have them ready. */
-    public boolean wantsPostings() {
+    boolean wantsPostings() {
         return wantsPostings;
+    }
+
+    /** A small number that no other current field of the index has. */
+    int slot() {
+        return slot;
     }
 
     void wantPostings() {

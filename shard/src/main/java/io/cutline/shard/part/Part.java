@@ -1,28 +1,23 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
-import io.cutline.shard.column.CachedColumn;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
+import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.column.RowSet;
-import io.cutline.shard.column.SharedField;
 import java.io.IOException;
-import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** A run of a shard's rows, in rising order of sequence number. Any thread may read it, unless a method says otherwise. */
 public abstract sealed class Part implements ColumnSource permits Segment, Tail {
-    private final ColumnCache cache;
+
     private final int shard;
     private final Supersessions supersessions = new Supersessions();
-    private final Map<SharedField, CachedColumn> columns = new ConcurrentHashMap<>(8);
-    private volatile boolean released;
+    private final PartColumns columns;
 
     Part(ColumnCache cache, int shard) {
-        this.cache = cache;
+        this.columns = new PartColumns(cache, this);
         this.shard = shard;
     }
 
@@ -64,31 +59,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
         return supersessions;
     }
 
-    public final CachedColumn column(SharedField field) {
-        CachedColumn column = columns.get(field);
-        if (column == null) {
-            column = columns.computeIfAbsent(field, _ -> new CachedColumn(cache, field, this));
-            if (released) {
-                column.release();
-            }
-        }
-        return column;
-    }
-
-    /** Builds what scans of the index have asked for, so that none of them has to. */
-    public final void warm(UUID index) {
-        for (SharedField field : cache.askedFields(index)) {
-            if (field.wantsPostings()) {
-                column(field).postings(rows());
-            } else {
-                column(field).codes(rows());
-            }
-        }
-    }
-
-    /** The part has left the shard, so its columns leave the cache. */
-    public final void release() {
-        released = true;
-        columns.values().forEach(CachedColumn::release);
+    public final PartColumns columns() {
+        return columns;
     }
 }

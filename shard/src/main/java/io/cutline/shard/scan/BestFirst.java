@@ -18,8 +18,10 @@ final class BestFirst {
     private static final int FAN_OUT = 16;
     /** A small batch tells the sink's bound early, and so saves reading wide columns. */
     private static final int BATCH_ROWS = 32;
-    /** Postings give rows in no useful order, so they are used only where they hold at most one row in this many. */
-    private static final int SPARSE = 16;
+    /** Postings give rows in no useful order, so they must beat scanning one row in this many. */
+    private static final int SHARE_SCANNED = 2;
+    /** A range is scanned whole once it is expected to hold no more matches than this. */
+    private static final int MATCHES_PER_RANGE = 4;
 
     /** The blocks from {@code first} up to {@code end}. {@code filter} is null for a whole slice not yet looked into. */
     private record Range(long rank, Slice slice, Codes codes, SliceFilter filter, int first, int end) {}
@@ -31,6 +33,7 @@ final class BestFirst {
     private final Scanner.Rows sink;
     private final Queue<Range> queue = new PriorityQueue<>((left, right) -> Long.compare(right.rank(), left.rank()));
     private long bound;
+    private long matches;
     private long rowsSent;
 
     BestFirst(Scan scan, SharedField field, Ranking ranking, BatchBuilder output, Scanner.Rows sink) {
@@ -65,17 +68,22 @@ final class BestFirst {
             if (filter == null) {
                 return true;
             }
-            SliceFilter.Route route =
-                    filter.route(Math.max(Codes.BLOCK_ROWS, range.slice().rows() / SPARSE), 1);
+            SliceFilter.Route route = filter.cheapestRoute(range.slice().rows() / SHARE_SCANNED);
             if (route != null) {
                 return scan.along(route, filter, out);
             }
         }
-        if (range.end() - range.first() == 1) {
-            return !filter.mayPass(range.first()) || scan.blocks(filter, range.first(), range.end(), out);
+        if (range.end() - range.first() <= blocksAtOnce()) {
+            return !filter.mayPassAny(range.first(), range.end())
+                    || scan.blocks(filter, range.first(), range.end(), out);
         }
         split(range, filter);
         return true;
+    }
+
+    /** Where matches are sparse, choosing among single blocks costs more than reading them. */
+    private int blocksAtOnce() {
+        return Math.clamp(MATCHES_PER_RANGE * scan.visited() / Codes.BLOCK_ROWS / (matches + 1), 1, Scan.RUN_BLOCKS);
     }
 
     private void split(Range range, SliceFilter filter) {
@@ -93,6 +101,7 @@ final class BestFirst {
     }
 
     private boolean offer(Codes codes, Slice slice, int[] rows, int count) {
+        matches += count;
         int kept = 0;
         for (int i = 0; i < count; i++) {
             if (ranking.ofRow(codes, rows[i]) >= bound) {

@@ -33,7 +33,7 @@ final class ByTerms implements RowTest {
     }
 
     @Override
-    public Shortcut shortcut(long rows) {
+    public Shortcut shortcut() {
         return new Shortcut(passing.length, into -> Arrays.stream(passing).forEach(into::add));
     }
 }

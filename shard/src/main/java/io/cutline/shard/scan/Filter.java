@@ -40,6 +40,14 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         return new Filter(conditions, residue);
     }
 
+    /** Whether there is one list, and beside it only conditions that usually pass most rows. */
+    boolean selectsByOneList() {
+        List<Condition> selective = conditions.stream()
+                .filter(condition -> rank(condition) < Long.MAX_VALUE)
+                .toList();
+        return selective.size() == 1 && selective.getFirst() instanceof InList;
+    }
+
     private static long rank(Condition condition) {
         return switch (condition) {
             case InRange _ -> -2;

@@ -47,9 +47,14 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
         }
 
         @Override
-        public Shortcut shortcut(long rows) {
-            Postings postings = slice.part().column(list.field()).postings(slice.to());
-            if (postings == null || postings.findCost(set.size()) * slice.rows() > rows * postings.rows()) {
+        public long shortcutCost() {
+            return Postings.lookUpCost(set.size());
+        }
+
+        @Override
+        public Shortcut shortcut() {
+            Postings postings = slice.part().columns().get(list.field()).postings(slice.to());
+            if (postings == null) {
                 return null;
             }
             // Postings that were evicted and rebuilt meanwhile may have another dictionary.

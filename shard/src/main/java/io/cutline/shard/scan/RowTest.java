@@ -26,8 +26,13 @@ interface RowTest {
         return true;
     }
 
-    /** The rows that pass, from postings. Null if there are none to use, or finding them costs more than scanning {@code rows}. */
-    default Shortcut shortcut(long rows) {
+    /** What calling {@link #shortcut} costs at most, in rows of a scan. */
+    default long shortcutCost() {
+        return 0;
+    }
+
+    /** The rows that pass, from postings. Null if there are none to use. */
+    default Shortcut shortcut() {
         return null;
     }
 

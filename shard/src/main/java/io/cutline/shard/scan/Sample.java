@@ -7,45 +7,46 @@ import java.util.List;
 /** Estimates a scan's matches from blocks spread evenly over its slices. */
 final class Sample {
     private static final int BLOCKS = 24;
+    private static final double GOLDEN_RATIO = 0.618034;
+    /** Finding no match in a sample does not mean that there is none. */
+    private static final double LEAST_MATCHES = 0.25;
 
+    private final Scan scan;
+    private long rows;
     private long matches;
 
-    private Sample() {}
+    private Sample(Scan scan) {
+        this.scan = scan;
+    }
 
     /** Exact when the slices hold no more blocks than a sample does. */
     static long estimate(Scan scan, List<Slice> slices) {
-        long rows = 0;
-        long blocks = 0;
+        long allRows = slices.stream().mapToLong(Slice::rows).sum();
+        long step = Math.max(
+                1,
+                slices.stream().mapToLong(slice -> Codes.blocks(slice.rows())).sum() / BLOCKS);
+        Sample sample = new Sample(scan);
+        long start = 0;
+        int taken = 0;
         for (Slice slice : slices) {
-            rows += slice.rows();
-            blocks += Codes.blocks(slice.rows());
-        }
-        Sample sample = new Sample();
-        long step = Math.max(1, blocks / BLOCKS);
-        long sampledRows = 0;
-        long passedBlocks = 0;
-        long next = 0;
-        for (int taken = 0, at = 0; at < slices.size(); ) {
-            Slice slice = slices.get(at);
-            if (next >= passedBlocks + Codes.blocks(slice.rows())) {
-                passedBlocks += Codes.blocks(slice.rows());
-                at++;
-                continue;
+            long end = start + Codes.blocks(slice.rows());
+            for (; nth(taken, step) < end; taken++) {
+                sample.add(slice, (int) (nth(taken, step) - start));
             }
-            int block = (int) (next - passedBlocks);
-            sampledRows += Math.min(Codes.BLOCK_ROWS, slice.rows() - block * Codes.BLOCK_ROWS);
-            sample.count(scan, slice, block);
-            // Shards look alike, so a fixed step could land on the same age of row in every one.
-            next = ++taken * step + (long) (taken * 0.618034 % 1 * step);
+            start = end;
         }
-        if (sampledRows == rows) {
-            return sample.matches;
-        }
-        // Finding none in a sample does not mean that there is none.
-        return (long) Math.ceil(Math.max((double) sample.matches, 0.25) * rows / sampledRows);
+        return sample.rows == allRows
+                ? sample.matches
+                : (long) Math.ceil(Math.max((double) sample.matches, LEAST_MATCHES) * allRows / sample.rows);
     }
 
-    private void count(Scan scan, Slice slice, int block) {
+    /** Shards look alike, so a fixed step could land on rows of the same age in every one. */
+    private static long nth(int n, long step) {
+        return n * step + (long) (n * GOLDEN_RATIO % 1 * step);
+    }
+
+    private void add(Slice slice, int block) {
+        rows += Math.min(Codes.BLOCK_ROWS, slice.rows() - block * Codes.BLOCK_ROWS);
         SliceFilter filter = scan.bind(slice);
         if (filter == null) {
             return;

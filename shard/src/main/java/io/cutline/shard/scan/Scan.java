@@ -12,9 +12,7 @@ final class Scan {
     /** Rows go through the tests this many at a time, so that their list stays in the CPU's nearest cache. */
     static final int RUN_ROWS = 1024;
 
-    private static final int RUN_BLOCKS = RUN_ROWS / Codes.BLOCK_ROWS;
-    /** Postings are used up to half the rows, so a scan never visits more than twice what a term list matches. */
-    private static final int POSTING_ROW_COST = 2;
+    static final int RUN_BLOCKS = RUN_ROWS / Codes.BLOCK_ROWS;
 
     /** Takes rows of a slice that passed, in rising order, and says whether to go on. It may change the array. */
     interface Matches {
@@ -22,6 +20,9 @@ final class Scan {
     }
 
     private final List<Condition> conditions;
+    /** Such a scan promises to visit at most twice the rows that its list matches. */
+    private final boolean selectsByOneList;
+
     private final Residue residue;
     private final int[] rows = new int[RUN_ROWS];
     private final RowSet listed = new RowSet();
@@ -30,6 +31,7 @@ final class Scan {
 
     Scan(Filter filter, IntFunction<SharedField> fields) {
         this.conditions = filter.conditions();
+        this.selectsByOneList = filter.selectsByOneList();
         this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields);
     }
 
@@ -50,7 +52,7 @@ final class Scan {
         }
         markBlocks(filter);
         long candidates = Math.min(slice.rows(), (long) blocks.cardinality() * Codes.BLOCK_ROWS);
-        SliceFilter.Route route = filter.route(candidates, POSTING_ROW_COST);
+        SliceFilter.Route route = selectsByOneList ? filter.leadersRoute() : filter.cheapestRoute(candidates);
         return route == null ? markedBlocks(filter, out) : along(route, filter, out);
     }
 

@@ -37,7 +37,7 @@ record Slice(Part part, int from, int to, long seqNo) {
 
     /** Null for text that has no codes here. */
     Codes codes(SharedField field) {
-        return part.column(field).codes(to);
+        return part.columns().get(field).codes(to);
     }
 
     /** Reads a text column without codes, for rows that rise. */

@@ -1,9 +1,13 @@
 package io.cutline.shard.scan;
 
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A filter's conditions on one slice, and the choice of how to reach the rows that pass them. */
 final class SliceFilter {
+    /** What a row from postings costs, in rows of a scan, which reads memory in order. */
+    private static final int POSTING_ROW_COST = 16;
+
     private final Slice slice;
     /** In the order to look for postings in. */
     private final RowTest[] tests;
@@ -50,6 +54,10 @@ final class SliceFilter {
         return false;
     }
 
+    boolean mayPassAny(int first, int end) {
+        return !skipsBlocks() || IntStream.range(first, end).anyMatch(this::mayPass);
+    }
+
     boolean mayPass(int block) {
         for (RowTest test : tests) {
             if (!test.mayPass(block)) {
@@ -59,22 +67,24 @@ final class SliceFilter {
         return true;
     }
 
-    /**
-     * The shortest postings, or null if reading {@code rows} rows of the column is better.
-     *
-     * @param rowCost what a row from postings costs, in rows of a scan
-     */
-    Route route(long rows, int rowCost) {
+    /** The cheapest postings, or null if scanning {@code rows} rows of the column is cheaper. */
+    Route cheapestRoute(long rows) {
         Route best = null;
         long budget = rows;
         for (int i = 0; i < tests.length && budget > 0; i++) {
-            RowTest.Shortcut shortcut = tests[i].shortcut(budget);
-            if (shortcut != null && shortcut.rows() * rowCost <= budget) {
+            RowTest.Shortcut shortcut = tests[i].shortcutCost() <= budget ? tests[i].shortcut() : null;
+            if (shortcut != null && shortcut.rows() * POSTING_ROW_COST <= budget) {
                 best = new Route(i, shortcut);
-                budget = shortcut.rows() * rowCost;
+                budget = shortcut.rows() * POSTING_ROW_COST;
             }
         }
         return best;
+    }
+
+    /** The leading test's postings, whatever they cost, or null if they hold most of the rows. */
+    Route leadersRoute() {
+        RowTest.Shortcut shortcut = tests[leader].shortcut();
+        return shortcut == null || 2 * shortcut.rows() > slice.rows() ? null : new Route(leader, shortcut);
     }
 
     /** Writes the visible rows from {@code from} up to {@code to} that pass, and counts them. */

@@ -73,13 +73,7 @@ final class WantedCodes {
 
     private Resolved lookUp(Dictionary dictionary) {
         int seen = dictionary.size();
-        long[] codes = new long[size()];
-        int count = 0;
-        for (int i = 0; i < size(); i++) {
-            codes[count] = dictionary.find((String) values.get(i));
-            count += codes[count] == Dictionary.NONE ? 0 : 1;
-        }
-        return new Resolved(seen, new CodeSet(Arrays.copyOf(codes, count)));
+        return new Resolved(seen, new CodeSet(dictionary.findAll(((ObjectVector) values).values())));
     }
 
     private Resolved catchUp(Dictionary dictionary, Resolved old) {

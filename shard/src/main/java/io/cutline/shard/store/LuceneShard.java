@@ -116,8 +116,17 @@ final class LuceneShard implements Shard {
             view.ifPresent(View::release);
             return new Opened.Expired(floor);
         }
-        return new Opened.Ready(
-                new PartsReader(settings.shard(), seqNo, view.orElseThrow().parts(), view.get()::release));
+        View acquired = view.orElseThrow();
+        return new Opened.Ready(new PartsReader(settings.shard(), seqNo, acquired.parts(), () -> release(acquired)));
+    }
+
+    /** The last reader of an old view unmaps and deletes its files, which a query should not wait for. */
+    private void release(View view) {
+        if (state.isCurrent(view) || closed) {
+            view.release();
+        } else {
+            workshop.background().flush(view::release);
+        }
     }
 
     @Override

@@ -108,8 +108,8 @@ final class SegmentWriter implements Closeable {
             segment = new Segment(cache, settings.shard(), (SegmentReader) reader);
             segments.put(reader, segment);
             reader.getCoreCacheHelper()
-                    .addClosedListener(_ -> segments.remove(reader).release());
-            segment.warm(settings.index());
+                    .addClosedListener(_ -> segments.remove(reader).columns().release());
+            segment.columns().warm(settings.index());
         }
         return segment;
     }

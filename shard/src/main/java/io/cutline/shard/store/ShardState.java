@@ -81,6 +81,10 @@ final class ShardState {
         };
     }
 
+    boolean isCurrent(View candidate) {
+        return candidate.lucene().equals(view.lucene());
+    }
+
     /** The current view, which the caller must release. Empty once the shard is closed. */
     Optional<View> acquire() {
         while (!closed) {
@@ -99,7 +103,7 @@ final class ShardState {
             tails.add(new Tail(cache, shard));
             view = new View(view.lucene(), view.segments(), List.copyOf(tails));
         }
-        return new Frozen(view.tails().subList(0, view.tails().size() - 1), progress);
+        return new Frozen(view.frozenTails(), progress);
     }
 
     /**
@@ -121,14 +125,14 @@ final class ShardState {
                         .filter(segment -> !old.segments().contains(segment))
                         .toList());
         view = next;
-        leaving.forEach(Part::release);
+
         return old;
     }
 
     synchronized void close() {
         if (!closed) {
             closed = true;
-            view.parts().forEach(Part::release);
+            view.tails().forEach(part -> part.columns().release());
             view.release();
         }
     }

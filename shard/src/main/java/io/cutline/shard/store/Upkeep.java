@@ -89,6 +89,7 @@ final class Upkeep {
             IOUtils.closeWhileHandlingException(lucene);
             throw e;
         }
+        old.frozenTails().forEach(tail -> tail.columns().release());
         old.release();
     }
 }

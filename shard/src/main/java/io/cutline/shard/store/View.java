@@ -20,6 +20,10 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, Li
                 Stream.<Part>concat(segments.stream(), tails.stream()).toList());
     }
 
+    List<Tail> frozenTails() {
+        return tails.subList(0, tails.size() - 1);
+    }
+
     Tail openTail() {
         return tails.getLast();
     }

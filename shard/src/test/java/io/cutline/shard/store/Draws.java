@@ -36,7 +36,9 @@ final class Draws {
             .toList();
 
     private static final List<Long> EDGES = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 1L << 31, 1L << 40);
-    private static final List<String> WORDS = List.of("Red", "green", "blue", "naïve", "😀", "x-ray", "");
+    /** The last two have the same hash. */
+    private static final List<String> WORDS = List.of("Red", "green", "blue", "naïve", "😀", "x-ray", "", "Aa", "BB");
+
     private static final List<Op> COMPARISONS = List.of(Op.EQ, Op.NE, Op.LT, Op.LE, Op.GT, Op.GE);
 
     private final RandomGenerator random;

@@ -89,10 +89,7 @@ final class NodeBenchmark {
 
     private void load(Path folder, int count, int documents) throws IOException {
         for (int i = 0; i < count; i++) {
-            shards.add(store.open(
-                    folder.resolve("s" + i),
-                    new ShardStore.Settings(INDEX, i, 65_000, Duration.ofSeconds(1)),
-                    _ -> {}));
+            shards.add(store.open(folder.resolve("s" + i), new ShardStore.Settings(INDEX, i, 65_000), _ -> {}));
             ids.add(new ArrayList<>());
         }
         for (int loaded = 0; loaded < documents; loaded += 20) {
@@ -200,8 +197,8 @@ final class NodeBenchmark {
         long visited = 0;
         long rows = 0;
         int runs = 0;
-        long warmUntil = cpuNanos() + 700_000_000;
-        while (nanos < 700_000_000) {
+        long warmUntil = cpuNanos() + 2_000_000_000;
+        while (nanos < 1_000_000_000) {
             ScanSpec spec = specs.get();
             Sink sink = new Sink(top);
             long start = cpuNanos();

@@ -294,10 +294,7 @@ class ShardPropertyTest {
         private void open() throws IOException {
             leased = Long.MAX_VALUE;
             failuresTold = 0;
-            shard = store.open(
-                    folder,
-                    new ShardStore.Settings(INDEX, Model.SHARD, 1000, Duration.ofSeconds(1)),
-                    _ -> failuresTold++);
+            shard = store.open(folder, new ShardStore.Settings(INDEX, Model.SHARD, 1000), _ -> failuresTold++);
         }
     }
 }

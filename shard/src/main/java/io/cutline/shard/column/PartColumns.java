@@ -1,0 +1,59 @@
+package io.cutline.shard.column;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.UUID;
+
+/** The cached columns of one tail or segment. A scan comes here for every part, so they are found by position. */
+public final class PartColumns {
+    private final ColumnCache cache;
+    private final ColumnSource source;
+    private volatile CachedColumn[] bySlot = {};
+    private boolean released;
+
+    public PartColumns(ColumnCache cache, ColumnSource source) {
+        this.cache = cache;
+        this.source = source;
+    }
+
+    public CachedColumn get(SharedField field) {
+        CachedColumn[] known = bySlot;
+        CachedColumn column = field.slot() < known.length ? known[field.slot()] : null;
+        return column != null && column.field().equals(field) ? column : add(field);
+    }
+
+    /** Builds what scans of the index have asked for, so that none of them has to. */
+    public void warm(UUID index) {
+        for (SharedField field : cache.askedFields(index)) {
+            if (field.wantsPostings()) {
+                get(field).postings(source.rows());
+            } else {
+                get(field).codes(source.rows());
+            }
+        }
+    }
+
+    /** The part has left the shard, so its columns leave the cache. */
+    public synchronized void release() {
+        released = true;
+        Arrays.stream(bySlot).filter(Objects::nonNull).forEach(CachedColumn::release);
+    }
+
+    private synchronized CachedColumn add(SharedField field) {
+        CachedColumn[] next = Arrays.copyOf(bySlot, Math.max(bySlot.length, field.slot() + 1));
+        CachedColumn old = next[field.slot()];
+        if (old != null && old.field().equals(field)) {
+            return old;
+        }
+        // A slot passes to another field once its own has been forgotten.
+        if (old != null) {
+            old.release();
+        }
+        next[field.slot()] = new CachedColumn(cache, field, source);
+        if (released) {
+            next[field.slot()].release();
+        }
+        bySlot = next;
+        return next[field.slot()];
+    }
+}
