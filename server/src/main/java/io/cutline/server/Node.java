@@ -2,7 +2,6 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.join.JoinService;
@@ -19,7 +18,7 @@ import io.cutline.server.rest.ClusterEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
-import io.cutline.sql.Sessions;
+import io.cutline.sql.session.SqlService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -32,6 +31,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
     private final ClusterNode cluster;
     private final CutService cuts;
     private final JoinService engine;
-    private final Sessions sessions;
+    private final SqlService sessions;
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
@@ -70,9 +70,7 @@ public final class Node implements AutoCloseable {
                         cluster.transport(), queryThread, cluster.catalog(), cluster.data(), cluster.shardStore()),
                 JoinSettings.fromSystem(),
                 meters);
-        sessions = _ -> {
-            throw ErrorCode.UNSUPPORTED.error("SQL is not assembled yet");
-        };
+        sessions = new SqlService(cluster.catalog(), cuts, engine, queryThread, InstantSource.system());
     }
 
     /**
@@ -110,6 +108,7 @@ public final class Node implements AutoCloseable {
 
     private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
         cuts.start();
+        Thread.ofPlatform().name("warm-up").daemon().start(sessions::warmUp);
         long budgetBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
         Budget bodies = new Budget(budgetBytes);
         measure(bodies);

@@ -1,0 +1,111 @@
+package io.cutline.sql.bind;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.algebra.Workspace;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.SqlException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Binds one statement, and holds what all its parts share. */
+public final class Binder {
+    /** BETWEEN and the like repeat an operand, so a short text can stand for a vast tree. */
+    private static final int MAX_STEPS = 4_000_000;
+
+    private final ClusterState state;
+    private final Typing typing;
+    private final int parameterCount;
+    private final Workspace workspace = new Workspace();
+    private final Map<String, IndexInfo> indices = new LinkedHashMap<>();
+    private final List<String> settings = new ArrayList<>();
+    private int steps;
+
+    private Binder(ClusterState state, List<Type> parameters) {
+        this.state = state;
+        this.typing = new Typing(parameters);
+        this.parameterCount = parameters.size();
+    }
+
+    /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
+    public static Bound bind(Query query, List<Type> parameters, ClusterState state) {
+        Binder binder = new Binder(state, parameters);
+        Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
+        Node rows = binder.finish(output);
+        List<Column> columns = IntStream.range(0, output.names().size())
+                .mapToObj(i ->
+                        new Column(output.names().get(i), rows.columns().get(i).type()))
+                .toList();
+        return new Bound(
+                rows,
+                columns,
+                binder.typing.parameterTypes(),
+                List.copyOf(binder.settings),
+                List.copyOf(binder.indices.values()));
+    }
+
+    Typing typing() {
+        return typing;
+    }
+
+    Workspace workspace() {
+        return workspace;
+    }
+
+    /** Computes a query's columns, each into a new variable. One whose type is still open becomes text. */
+    Node finish(Output output) {
+        return workspace.project(output.rows(), Lists.map(output.values(), typing::resolved));
+    }
+
+    IndexInfo index(String name, int at) {
+        IndexInfo index = state.index(name)
+                .orElseThrow(() -> new SqlException(
+                        ErrorCode.INDEX_NOT_FOUND,
+                        "relation \"" + name + "\" does not exist",
+                        at,
+                        Spelling.hint(name, state.indices().keySet(), "indices")));
+        indices.put(name, index);
+        return index;
+    }
+
+    Expr now() {
+        return new Expr.Param(parameterCount, Type.TIMESTAMPTZ);
+    }
+
+    /** The value that a setting has when the statement runs. */
+    Expr setting(String name) {
+        if (!settings.contains(name)) {
+            settings.add(name);
+        }
+        return new Expr.Param(parameterCount + 1 + settings.indexOf(name), Type.TEXT);
+    }
+
+    void step() {
+        if (++steps > MAX_STEPS) {
+            throw ErrorCode.TOO_COMPLEX.error("the statement's expressions are too large");
+        }
+    }
+
+    /** Gives a failure that has no position this one. */
+    static <T> T at(int offset, Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (SqlException located) {
+            throw located;
+        } catch (CutlineException e) {
+            throw new SqlException(e.code(), e.getMessage(), offset);
+        }
+    }
+}

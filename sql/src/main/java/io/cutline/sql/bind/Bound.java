@@ -1,0 +1,18 @@
+package io.cutline.sql.bind;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.sql.algebra.Node;
+import java.util.List;
+
+/**
+ * A query whose names and types are resolved, and whose subqueries have become joins.
+ *
+ * <p>What varies between runs comes as further parameters after the statement's own: first the time, which replaces {@code
+ * now()}, and then the value of each of {@code settings}.
+ *
+ * @param indices every index that the query names, as it was when bound
+ */
+public record Bound(
+        Node rows, List<Column> columns, List<Type> parameterTypes, List<String> settings, List<IndexInfo> indices) {}

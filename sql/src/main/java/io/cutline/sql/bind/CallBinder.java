@@ -1,0 +1,92 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.parse.Term;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Binds calls: of aggregates, of functions about the server, and of all the others by way of {@link Typing}. */
+final class CallBinder {
+    private final Binder binder;
+    private final Typing typing;
+    private final Scope scope;
+
+    CallBinder(Binder binder, Scope scope) {
+        this.binder = binder;
+        this.typing = binder.typing();
+        this.scope = scope;
+    }
+
+    Expr call(Term.Call call, Function<Term, Expr> terms) {
+        if (Typing.isAggregate(call.name())) {
+            return aggregate(call, terms);
+        }
+        List<Expr> args = Lists.map(call.args(), terms);
+        Expr value = aboutServer(call.name(), args)
+                .orElseGet(() -> typing.function(call.name().equals("position") ? "strpos" : call.name(), args));
+        if (call.distinct() || call.filter() != null) {
+            throw ErrorCode.WRONG_OBJECT_TYPE.error(
+                    call.distinct() ? "DISTINCT" : "FILTER",
+                    " specified, but ",
+                    call.name(),
+                    " is not an aggregate function");
+        }
+        return value;
+    }
+
+    private Optional<Expr> aboutServer(String name, List<Expr> args) {
+        return Optional.ofNullable(
+                switch (name + "/" + args.size()) {
+                    case "version/0" -> binder.setting("cutline.version");
+                    case "current_user/0", "current_role/0", "session_user/0", "user/0" ->
+                        binder.setting("session_authorization");
+                    case "current_database/0", "current_catalog/0" -> new Expr.Literal(Type.TEXT, "cutline");
+                    case "current_schema/0" -> new Expr.Literal(Type.TEXT, "public");
+                    case "pg_typeof/1" ->
+                        new Expr.Literal(Type.TEXT, args.getFirst().type().sqlName());
+                    case "current_setting/1" -> {
+                        if (!(args.getFirst() instanceof Expr.Literal literal
+                                && literal.value() instanceof String setting)) {
+                            throw ErrorCode.UNSUPPORTED.error(
+                                    "current_setting of anything but a string literal is not supported");
+                        }
+                        yield binder.setting(setting);
+                    }
+                    default -> null;
+                });
+    }
+
+    /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */
+    private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
+        boolean star = call.args().size() == 1
+                && call.args().getFirst() instanceof Term.Star all
+                && all.table().isEmpty();
+        if (call.args().isEmpty() && call.name().equals("count")) {
+            throw ErrorCode.WRONG_OBJECT_TYPE.error("count(*) must be used to call a parameterless aggregate function");
+        } else if (star && call.distinct()) {
+            throw ErrorCode.SYNTAX_ERROR.error("DISTINCT needs a column, not *");
+        }
+        Typing.Aggregate function = typing.aggregate(call.name(), star ? List.of() : Lists.map(call.args(), terms));
+        Expr filter = call.filter() == null ? null : typing.condition(terms.apply(call.filter()), "FILTER");
+        List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
+        BitSet read = binder.workspace().reads(inputs);
+        Scope owner = scope.outwards()
+                .filter(level -> level.names().variables().intersects(read))
+                .findFirst()
+                .orElse(scope);
+        if (owner.aggregates() == null) {
+            throw ErrorCode.GROUPING_ERROR.error("aggregate functions are not allowed in ", owner.clause());
+        }
+        if (Stream.of(scope, owner).map(Scope::aggregates).anyMatch(own -> own != null && own.readsAggregate(inputs))) {
+            throw ErrorCode.GROUPING_ERROR.error("aggregate function calls cannot be nested");
+        }
+        return owner.aggregates().measure(function, call.distinct(), filter);
+    }
+}

@@ -1,0 +1,199 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.join.plan.Plan.Join.Kind;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.algebra.Unnester;
+import io.cutline.sql.algebra.Workspace;
+import io.cutline.sql.bind.Names.Field;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.Query.JoinType;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Binds one FROM clause. */
+final class FromBinder {
+    private static final int MAX_ITEMS = 100;
+
+    /** Rows, and the names of their columns. */
+    record Source(Node rows, Names names) {}
+
+    private final Binder binder;
+    private final Workspace workspace;
+    private final Scope outer;
+    private int items;
+
+    FromBinder(Binder binder, Scope outer) {
+        this.binder = binder;
+        this.workspace = binder.workspace();
+        this.outer = outer;
+    }
+
+    Source list(List<Query.From> list) {
+        if (list.isEmpty()) {
+            return new Source(Node.oneRow(), Names.NONE);
+        }
+        Query.From product = list.getFirst();
+        for (Query.From item : list.subList(1, Math.min(list.size(), MAX_ITEMS + 1))) {
+            product = new Query.Join(JoinType.INNER, product, item, new Query.Using(List.of()), offsetOf(item));
+        }
+        return from(product, outer);
+    }
+
+    private static int offsetOf(Query.From item) {
+        return switch (item) {
+            case Query.Table table -> table.at();
+            case Query.Aliased aliased -> aliased.alias().at();
+            case Query.Join join -> join.at();
+            case Query.Derived _ -> 0;
+        };
+    }
+
+    /** @param lateral what a LATERAL query sees: the items before it as well */
+    private Source from(Query.From from, Scope lateral) {
+        if ((from instanceof Query.Table || from instanceof Query.Derived) && ++items > MAX_ITEMS) {
+            throw ErrorCode.TOO_COMPLEX.error("one FROM clause can join at most ", MAX_ITEMS, " tables");
+        }
+        return switch (from) {
+            case Query.Table table -> table(table);
+            case Query.Derived derived ->
+                derived(new QueryBinder(binder).query(derived.query(), derived.lateral() ? lateral : outer));
+            case Query.Aliased aliased -> aliased(from(aliased.from(), lateral), aliased.alias());
+            case Query.Join join -> join(join, lateral);
+        };
+    }
+
+    private Source table(Query.Table table) {
+        String name = String.join(".", Scope.withoutSchema(table.name()));
+        if (name.startsWith("pg_catalog.") || name.startsWith("information_schema.")) {
+            throw SqlException.unsupported("the system catalog " + name, table.at());
+        }
+        Optional<Output> with = table.name().size() == 1 ? outer.withQuery(name) : Optional.empty();
+        if (with.isPresent()) {
+            Source rows = derived(with.get());
+            return new Source(rows.rows(), Names.table(name, rows.names().fields()));
+        }
+        List<Mapping.Field> mapped = binder.index(name, table.at()).mapping().fields();
+        List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
+        List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));
+        List<Field> fields = IntStream.range(0, columns.size())
+                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), i >= mapped.size()))
+                .toList();
+        return new Source(new Node.Scan(name, columns, variables), Names.table(name, fields));
+    }
+
+    private Source derived(Output output) {
+        Node rows = binder.finish(output);
+        return new Source(rows, new Names(QueryBinder.fields(new Output(rows, output.names())), Map.of()));
+    }
+
+    private static Source aliased(Source source, Query.Alias alias) {
+        List<Field> fields = source.names().fields();
+        Iterator<String> names = QueryBinder.renamed(Lists.map(Names.shown(fields), Field::name), alias)
+                .iterator();
+        List<Field> renamed =
+                Lists.map(fields, field -> field.hidden() ? field : new Field(names.next(), field.value(), false));
+        return new Source(source.rows(), Names.table(alias.table(), renamed));
+    }
+
+    private Source join(Query.Join join, Scope lateral) {
+        Source left = from(join.left(), lateral);
+        boolean seesLeft = join.type() == JoinType.INNER || join.type() == JoinType.LEFT;
+        Source right = from(join.right(), seesLeft ? lateral.nest(left.names(), "FROM") : lateral);
+        Names both = left.names().plus(right.names(), join.at());
+        return switch (join.on()) {
+            case Query.On(Term term) -> {
+                Expr condition = new TermBinder(binder, outer.nest(both, "JOIN conditions")).condition(term, "JOIN/ON");
+                yield new Source(joined(join.type(), left.rows(), right.rows(), condition), both);
+            }
+            case Query.Using(List<String> columns) ->
+                Binder.at(join.at(), () -> using(join, columns, left, right, both));
+            case Query.Natural _ -> Binder.at(join.at(), () -> using(join, common(left, right), left, right, both));
+        };
+    }
+
+    private static List<String> common(Source left, Source right) {
+        List<String> rightNames = Lists.map(Names.shown(right.names().fields()), Field::name);
+        return Lists.filter(Lists.map(Names.shown(left.names().fields()), Field::name), rightNames::contains);
+    }
+
+    private Source using(Query.Join join, List<String> columns, Source left, Source right, Names both) {
+        Typing typing = binder.typing();
+        List<Field> merged = new ArrayList<>();
+        List<Expr> conditions = new ArrayList<>();
+        for (String name : columns) {
+            List<Expr> pair = List.of(usingColumn(left, name, join.at()), usingColumn(right, name, join.at()));
+            if (merged.stream().anyMatch(field -> field.name().equals(name))) {
+                throw ErrorCode.DUPLICATE_COLUMN.error(
+                        "column name \"", name, "\" appears more than once in USING clause");
+            }
+            Type type = typing.commonType(pair, "JOIN/USING");
+            conditions.add(typing.operator("=", pair.getFirst(), pair.getLast()));
+            Expr value = switch (join.type()) {
+                case INNER ->
+                    pair.getFirst().type() != type && pair.getLast().type() == type ? pair.getLast() : pair.getFirst();
+                case LEFT -> pair.getFirst();
+                case RIGHT -> pair.getLast();
+                case FULL -> typing.function("coalesce", pair);
+            };
+            merged.add(new Field(name, typing.coerce(value, type), false));
+        }
+        merged.addAll(Lists.filter(both.fields(), field -> !columns.contains(field.name())));
+        Node rows = joined(join.type(), left.rows(), right.rows(), Exprs.and(conditions));
+        return new Source(rows, new Names(merged, both.tables()));
+    }
+
+    private static Expr usingColumn(Source side, String name, int at) {
+        List<Field> fields = side.names().fields();
+        return Names.find(fields, name, at)
+                .orElseThrow(() -> new SqlException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "column \"" + name + "\" specified in USING clause does not exist in both tables",
+                        at,
+                        Spelling.hint(name, Lists.map(fields, Field::name), "columns")))
+                .value();
+    }
+
+    private Node joined(JoinType type, Node left, Node right, Expr condition) {
+        return switch (type) {
+            case INNER -> Unnester.filter(workspace, Unnester.lateral(workspace, Kind.INNER, left, right), condition);
+            case LEFT -> matched(Kind.LEFT, left, right, condition);
+            case RIGHT -> matched(Kind.LEFT, right, left, condition);
+            case FULL -> full(left, right, condition);
+        };
+    }
+
+    /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
+    private Node matched(Kind kind, Node left, Node right, Expr condition) {
+        return Unnester.lateral(workspace, kind, left, Unnester.filter(workspace, right, condition));
+    }
+
+    /** With a subquery in its condition, a full join is a left join and then the right rows that match nothing. */
+    private Node full(Node left, Node right, Expr condition) {
+        if (!workspace.hasSubquery(condition)) {
+            return new Node.Join(Kind.FULL, left, right, condition);
+        }
+        List<Ref> columns = Lists.concat(left.columns(), right.columns());
+        List<Expr> padded = Lists.concat(
+                Lists.map(left.columns(), column -> new Expr.Literal(column.type(), null)), right.columns());
+        return new Node.Union(
+                columns,
+                List.of(
+                        workspace.project(matched(Kind.LEFT, left, right, condition), columns),
+                        workspace.project(matched(Kind.ANTI, right, left, condition), padded)));
+    }
+}

@@ -1,0 +1,69 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.Expr;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Terms;
+import io.cutline.sql.parse.SqlException;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The names that some items of FROM bring into sight.
+ *
+ * @param fields what a bare name may mean, in the order of {@code *}
+ * @param tables what each table's name qualifies
+ */
+record Names(List<Field> fields, Map<String, List<Field>> tables) {
+    static final Names NONE = new Names(List.of(), Map.of());
+
+    /**
+     * @param value a variable, or for a column of USING perhaps a cast or a COALESCE of variables
+     * @param hidden whether {@code *} leaves it out
+     */
+    record Field(String name, Expr value, boolean hidden) {}
+
+    static Names table(String name, List<Field> fields) {
+        return new Names(fields, Map.of(name, fields));
+    }
+
+    Names plus(Names more, int at) {
+        Map<String, List<Field>> both = new LinkedHashMap<>(tables);
+        more.tables.forEach((table, itsFields) -> {
+            if (both.put(table, itsFields) != null) {
+                throw new SqlException(
+                        ErrorCode.DUPLICATE_ALIAS,
+                        "table name \"" + table + "\" specified more than once",
+                        at,
+                        "Give one of them an alias.");
+            }
+        });
+        return new Names(Lists.concat(fields, more.fields), both);
+    }
+
+    BitSet variables() {
+        BitSet variables = Terms.variables(Lists.map(fields, Field::value));
+        tables.values().forEach(itsFields -> variables.or(Terms.variables(Lists.map(itsFields, Field::value))));
+        return variables;
+    }
+
+    /** The one field of this name among these, if any. */
+    static Optional<Field> find(List<Field> fields, String name, int at) {
+        List<Field> found = Lists.filter(fields, field -> field.name().equals(name));
+        if (found.size() > 1) {
+            throw new SqlException(
+                    ErrorCode.AMBIGUOUS_COLUMN,
+                    "column reference \"" + name + "\" is ambiguous",
+                    at,
+                    "Put the name of its table before it.");
+        }
+        return found.stream().findFirst();
+    }
+
+    static List<Field> shown(List<Field> fields) {
+        return Lists.filter(fields, field -> !field.hidden());
+    }
+}

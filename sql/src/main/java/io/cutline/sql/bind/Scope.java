@@ -1,0 +1,120 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.bind.Names.Field;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a name may mean at one place in a statement.
+ *
+ * @param parent the enclosing scope, or null
+ * @param with the WITH queries that this scope adds
+ * @param clause the clause that is being bound, for messages
+ * @param aggregates where this query's aggregates are gathered, or null if the clause allows none
+ */
+record Scope(Scope parent, Names names, Map<String, Output> with, String clause, Grouping aggregates) {
+    static final Scope OUTERMOST = new Scope(null, Names.NONE, Map.of(), "this place", null);
+
+    /** A scope inside this one, for a clause that allows no aggregate. */
+    Scope nest(Names inner, String innerClause) {
+        return new Scope(this, inner, Map.of(), innerClause, null);
+    }
+
+    Scope nest(Names inner, Grouping grouping) {
+        return new Scope(this, inner, Map.of(), "SELECT", grouping);
+    }
+
+    Scope nest(Map<String, Output> queries) {
+        return new Scope(this, Names.NONE, queries, clause, null);
+    }
+
+    /** This scope, then those around it. */
+    Stream<Scope> outwards() {
+        return Stream.iterate(this, Objects::nonNull, Scope::parent);
+    }
+
+    Optional<Output> withQuery(String name) {
+        return outwards()
+                .map(scope -> scope.with.get(name))
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    /** {@code a.b} is column b of table a if there is one, and otherwise the nested field {@code "a.b"}. */
+    Field column(Term.Name name) {
+        List<String> parts = name.parts().size() > 2 ? withoutSchema(name.parts()) : name.parts();
+        String qualified = String.join(".", parts.subList(1, parts.size()));
+        for (Scope scope = this; scope != null; scope = scope.parent) {
+            List<Field> table = parts.size() > 1 ? scope.names.tables().get(parts.getFirst()) : null;
+            List<Field> bare = scope.names.fields();
+            Optional<Field> field = Names.find(table == null ? List.of() : table, qualified, name.at())
+                    .or(() -> Names.find(bare, String.join(".", name.parts()), name.at()));
+            if (field.isPresent()) {
+                return field.get();
+            } else if (table != null) {
+                throw noColumn(parts.getFirst() + "." + qualified, qualified, table, name.at());
+            }
+        }
+        if (parts.size() > 1) {
+            throw noTable(parts.getFirst(), name.at());
+        } else if (table(parts.getFirst()).isPresent()) {
+            throw SqlException.unsupported("a whole row as a value", name.at());
+        }
+        List<Field> all =
+                outwards().flatMap(scope -> scope.names.fields().stream()).toList();
+        throw noColumn('"' + parts.getFirst() + '"', parts.getFirst(), all, name.at());
+    }
+
+    List<Field> expand(Term.Star star) {
+        if (star.table().isEmpty()) {
+            if (names.tables().isEmpty() && names.fields().isEmpty()) {
+                throw new SqlException(
+                        ErrorCode.SYNTAX_ERROR, "SELECT * with no tables specified is not valid", star.at());
+            }
+            return Names.shown(names.fields());
+        }
+        String table = String.join(".", withoutSchema(star.table()));
+        return Names.shown(table(table).orElseThrow(() -> noTable(table, star.at())));
+    }
+
+    /** Every index is in the schema {@code public} of the database {@code cutline}. */
+    static List<String> withoutSchema(List<String> parts) {
+        if (parts.size() > 2 && parts.get(0).equals("cutline") && parts.get(1).equals("public")) {
+            return parts.subList(2, parts.size());
+        }
+        return parts.size() > 1 && parts.getFirst().equals("public") ? parts.subList(1, parts.size()) : parts;
+    }
+
+    private Optional<List<Field>> table(String name) {
+        return outwards()
+                .map(scope -> scope.names.tables().get(name))
+                .filter(Objects::nonNull)
+                .findFirst();
+    }
+
+    private static SqlException noColumn(String written, String name, List<Field> among, int at) {
+        return new SqlException(
+                ErrorCode.UNDEFINED_COLUMN,
+                "column " + written + " does not exist",
+                at,
+                Spelling.hint(name, Lists.map(among, Field::name), "columns"));
+    }
+
+    private SqlException noTable(String name, int at) {
+        List<String> known = outwards()
+                .flatMap(scope -> scope.names.tables().keySet().stream())
+                .toList();
+        return new SqlException(
+                ErrorCode.INDEX_NOT_FOUND,
+                "missing FROM-clause entry for table \"" + name + '"',
+                at,
+                Spelling.hint(name, known, "tables"));
+    }
+}

@@ -1,0 +1,245 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.SortKey;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.algebra.Projection;
+import io.cutline.sql.algebra.Terms;
+import io.cutline.sql.algebra.Unnester;
+import io.cutline.sql.algebra.Workspace;
+import io.cutline.sql.bind.FromBinder.Source;
+import io.cutline.sql.bind.Names.Field;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Binds one SELECT, with the ORDER BY and LIMIT that go with it. */
+final class SelectBinder {
+    private static final int MAX_COLUMNS = 1664;
+
+    private final Binder binder;
+    private final Workspace workspace;
+    private final Scope outer;
+
+    /** The select list, then whatever else the rows are ordered by. */
+    private final List<Expr> values = new ArrayList<>();
+
+    private final List<Integer> offsets = new ArrayList<>();
+    private final List<String> names = new ArrayList<>();
+
+    SelectBinder(Binder binder, Scope outer) {
+        this.binder = binder;
+        this.workspace = binder.workspace();
+        this.outer = outer;
+    }
+
+    Output select(Query.Select select, Query query) {
+        Source from = new FromBinder(binder, outer).list(select.from());
+        Grouping grouping = new Grouping(workspace, from.names());
+        Scope scope = outer.nest(from.names(), grouping);
+        TermBinder terms = new TermBinder(binder, scope);
+        select.items().forEach(item -> addItem(item, scope, terms));
+        Expr where = new TermBinder(binder, outer.nest(from.names(), "WHERE")).condition(select.where(), "WHERE");
+        Expr having = terms.condition(select.having(), "HAVING");
+        List<SortKey> orderBy = orderBy(query, terms);
+        List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
+        select.groupBy().forEach(key -> groupBy(key, from.names(), grouping));
+
+        Node rows = Unnester.filter(workspace, from.rows(), where);
+        if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
+            for (int i = 0; i < values.size(); i++) {
+                values.set(i, grouping.overGroups(values.get(i), offsets.get(i)));
+            }
+            Expr kept = select.having() == null
+                    ? having
+                    : grouping.overGroups(having, select.having().at());
+            rows = Unnester.filter(workspace, grouping.aggregate(rows), kept);
+        }
+        Unnester unnester = new Unnester(workspace, rows);
+        values.replaceAll(unnester::value);
+        rows = select.distinct() ? distinct(unnester.node()) : unnester.node();
+        return sorted(rows, distinctOn, orderBy, query);
+    }
+
+    /** Orders and limits the rows of a set operation or of VALUES. */
+    Output order(Output finished, Query query) {
+        List<Field> fields = QueryBinder.fields(finished);
+        fields.forEach(field -> addColumn(field.name(), field.value(), 0));
+        List<SortKey> orderBy =
+                orderBy(query, new TermBinder(binder, outer.nest(new Names(fields, Map.of()), "ORDER BY")));
+        Unnester unnester = new Unnester(workspace, finished.rows());
+        values.replaceAll(unnester::value);
+        return sorted(unnester.node(), List.of(), orderBy, query);
+    }
+
+    private void addItem(Query.Item item, Scope scope, TermBinder terms) {
+        if (item.term() instanceof Term.Star star) {
+            scope.expand(star).forEach(field -> addColumn(field.name(), field.value(), star.at()));
+        } else {
+            Expr value = terms.bind(item.term());
+            addColumn(
+                    item.alias() != null ? item.alias() : terms.label(item.term()),
+                    value,
+                    item.term().at());
+        }
+    }
+
+    private void addColumn(String name, Expr value, int at) {
+        if (names.size() == MAX_COLUMNS) {
+            throw new SqlException(ErrorCode.TOO_COMPLEX, "a query can have at most " + MAX_COLUMNS + " columns", at);
+        }
+        names.add(name);
+        values.add(value);
+        offsets.add(at);
+    }
+
+    /** The keys name positions in {@link #values}. */
+    private List<SortKey> orderBy(Query query, TermBinder terms) {
+        return Lists.map(
+                query.orderBy(),
+                order ->
+                        new SortKey(position(order.term(), "ORDER BY", terms), order.descending(), order.nullsFirst()));
+    }
+
+    /** Where a key's value is, which is added if it is not selected. */
+    private int position(Term term, String clause, TermBinder terms) {
+        return selected(term, clause).orElseGet(() -> {
+            Expr value = binder.typing().resolved(terms.bind(term));
+            if (!values.contains(value)) {
+                values.add(value);
+                offsets.add(term.at());
+            }
+            return values.indexOf(value);
+        });
+    }
+
+    /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
+    private void groupBy(Term term, Names from, Grouping grouping) {
+        if (term instanceof Term.Row row) {
+            row.items().forEach(item -> groupBy(item, from, grouping));
+            return;
+        }
+        boolean namesInput = term instanceof Term.Name name
+                && Names.find(from.fields(), name.parts().getFirst(), name.at()).isPresent();
+        Expr key = (namesInput ? Optional.<Integer>empty() : selected(term, "GROUP BY"))
+                .map(values::get)
+                .orElseGet(() ->
+                        binder.typing().resolved(new TermBinder(binder, outer.nest(from, "GROUP BY")).bind(term)));
+        if (grouping.readsAggregate(List.of(key))) {
+            throw new SqlException(
+                    ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
+        }
+        grouping.groupBy(key);
+    }
+
+    /** The column of the result that a term gives the number or the name of. Its type is settled by that. */
+    private Optional<Integer> selected(Term term, String clause) {
+        Optional<Integer> position = switch (term) {
+            case Term.Numeral(String digits, int at)
+            when digits.matches("-?[0-9]{1,9}") -> Optional.of(numbered(Integer.parseInt(digits), clause, at));
+            case Term.Numeral _, Term.Text _, Term.Truth _, Term.Null _ ->
+                throw new SqlException(ErrorCode.SYNTAX_ERROR, "non-integer constant in " + clause, term.at());
+            case Term.Name(List<String> parts, int at) when parts.size() == 1 -> named(parts.getFirst(), clause, at);
+            default -> Optional.empty();
+        };
+        position.ifPresent(column -> values.set(column, binder.typing().resolved(values.get(column))));
+        return position;
+    }
+
+    private int numbered(int number, String clause, int at) {
+        if (number < 1 || number > names.size()) {
+            throw new SqlException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE, clause + " position " + number + " is not in select list", at);
+        }
+        return number - 1;
+    }
+
+    private Optional<Integer> named(String name, String clause, int at) {
+        int first = names.indexOf(name);
+        for (int other = first + 1; first >= 0 && other < names.size(); other++) {
+            if (names.get(other).equals(name) && !values.get(other).equals(values.get(first))) {
+                throw new SqlException(ErrorCode.AMBIGUOUS_COLUMN, clause + " \"" + name + "\" is ambiguous", at);
+            }
+        }
+        return first < 0 ? Optional.empty() : Optional.of(first);
+    }
+
+    private Node distinct(Node rows) {
+        if (values.size() > names.size()) {
+            throw new SqlException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                    offsets.get(names.size()));
+        }
+        Projection columns = new Projection(workspace);
+        values.replaceAll(value -> columns.add(binder.typing().resolved(value)));
+        return columns.over(rows).distinct();
+    }
+
+    /** Only the keys are computed before the sort, so that a LIMIT spares the other rows the rest. */
+    private Output sorted(Node rows, List<Integer> distinctOn, List<SortKey> orderBy, Query query) {
+        List<Expr> selected = List.copyOf(values.subList(0, names.size()));
+        Expr offset = count(query.offset(), "OFFSET");
+        Expr limit = count(query.limit(), "LIMIT");
+        boolean ordered = !orderBy.isEmpty() || query.offset() != null || query.limit() != null;
+        if (!ordered && distinctOn.isEmpty()) {
+            return new Output(rows, names, selected);
+        }
+        BitSet read = Terms.variables(selected);
+        Projection columns = new Projection(workspace).keep(Lists.filter(rows.columns(), c -> read.get(c.index())));
+        Map<Integer, SortKey> byVariable = new LinkedHashMap<>();
+        for (SortKey key : orderBy) {
+            int variable = columns.add(values.get(key.column())).index();
+            byVariable.putIfAbsent(variable, new SortKey(variable, key.descending(), key.nullsFirst()));
+        }
+        List<SortKey> keys = List.copyOf(byVariable.values());
+        List<Ref> groups = distinctOn.stream()
+                .map(values::get)
+                .map(columns::add)
+                .distinct()
+                .toList();
+        Node sorted = columns.over(rows);
+        if (!groups.isEmpty()) {
+            requireLeading(groups, keys, offsets.get(distinctOn.getFirst()));
+            sorted = new Node.Sort(sorted, groups, keys, Node.NO_LIMIT, new Expr.Literal(Type.BIGINT, 1L));
+        }
+        return new Output(ordered ? new Node.Sort(sorted, List.of(), keys, offset, limit) : sorted, names, selected);
+    }
+
+    private static void requireLeading(List<Ref> groups, List<SortKey> keys, int at) {
+        BitSet variables = Terms.variables(groups);
+        if (!keys.stream().limit(groups.size()).allMatch(key -> variables.get(key.column()))) {
+            throw new SqlException(
+                    ErrorCode.INVALID_COLUMN_REFERENCE,
+                    "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
+                    at);
+        }
+    }
+
+    private Expr count(Term term, String clause) {
+        if (term == null) {
+            return Node.NO_LIMIT;
+        }
+        Expr count = new TermBinder(binder, outer.nest(Names.NONE, clause)).bind(term);
+        if (!Terms.isConstant(count)) {
+            throw SqlException.unsupported("a column or a subquery in " + clause, term.at());
+        } else if (count.type() == Type.TEXT || count.type() == Type.BOOLEAN) {
+            throw new SqlException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "argument of " + clause + " must be type bigint, not type "
+                            + count.type().sqlName(),
+                    term.at());
+        }
+        return Binder.at(term.at(), () -> binder.typing().cast(count, "int8", List.of()));
+    }
+}

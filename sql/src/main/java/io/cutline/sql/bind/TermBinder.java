@@ -1,0 +1,215 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.algebra.Subquery;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+
+/** Binds the expressions of one scope. */
+final class TermBinder {
+    private static final Map<String, String> OPPOSITES =
+            Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+    private final Binder binder;
+    private final Typing typing;
+    private final Scope scope;
+    private final IdentityHashMap<Term, String> subqueryLabels = new IdentityHashMap<>();
+
+    TermBinder(Binder binder, Scope scope) {
+        this.binder = binder;
+        this.typing = binder.typing();
+        this.scope = scope;
+    }
+
+    Expr bind(Term term) {
+        return Exprs.rewrite(expr(term), node -> {
+            // Typing may use one operand twice, and every later walk would pay for each use.
+            binder.step();
+            return node instanceof Expr.Call call && call.op() == Op.NOW
+                    ? typing.coerce(binder.now(), call.type())
+                    : node;
+        });
+    }
+
+    /** TRUE for an absent one. */
+    Expr condition(Term term, String construct) {
+        return term == null ? Expr.TRUE : Binder.at(term.at(), () -> typing.condition(bind(term), construct));
+    }
+
+    /** The name that PostgreSQL gives a column that has no alias. The term must have been bound. */
+    String label(Term term) {
+        return ownName(term)
+                .orElse(
+                        switch (term) {
+                            case Term.Cast cast -> cast.type();
+                            case Term.Case _ -> "case";
+                            default -> "?column?";
+                        });
+    }
+
+    private Optional<String> ownName(Term term) {
+        return switch (term) {
+            case Term.Name name -> Optional.of(scope.column(name).name());
+            case Term.Call call -> Optional.of(call.name());
+            case Term.Cast cast -> ownName(cast.operand());
+            case Term.Case choice -> ownName(choice.otherwise());
+            case Term.Exists _ -> Optional.of("exists");
+            case Term.Scalar _ -> Optional.of(subqueryLabels.get(term));
+            case null, default -> Optional.empty();
+        };
+    }
+
+    private Expr expr(Term term) {
+        binder.step();
+        return Binder.at(term.at(), () -> switch (term) {
+            case Term.Name name -> scope.column(name).value();
+            case Term.Numeral numeral -> Typing.number(numeral.text());
+            case Term.Text text -> Typing.string(text.value());
+            case Term.Truth truth -> truth.value() ? Expr.TRUE : Expr.FALSE;
+            case Term.Null _ -> Typing.nullLiteral();
+            case Term.Parameter parameter -> typing.param(parameter.index());
+            case Term.Logic logic -> logic(logic);
+            case Term.Infix infix -> infix(infix.symbol(), infix.left(), infix.right());
+            case Term.Prefix prefix -> typing.prefix(prefix.symbol(), expr(prefix.operand()));
+            case Term.IsNull test -> Exprs.and(Lists.map(items(test.operand()), item -> isNull(item, test.negated())));
+            case Term.IsTruth test ->
+                Exprs.compare(
+                        Op.NOT_DISTINCT,
+                        typing.condition(expr(test.operand()), "IS TRUE"),
+                        new Expr.Literal(Type.BOOLEAN, test.value()));
+            case Term.NotDistinct test ->
+                Exprs.and(pairwise(items(test.left()), items(test.right()), typing::notDistinct));
+            case Term.In in ->
+                in.value() instanceof Term.Row
+                        ? Exprs.or(Lists.map(in.list(), row -> infix("=", in.value(), row)))
+                        : typing.in(expr(in.value()), Lists.map(in.list(), this::expr));
+            case Term.Like like ->
+                typing.like(expr(like.value()), expr(like.pattern()), exprOrNull(like.escape()), like.ignoreCase());
+            case Term.Case choice -> choice(choice);
+            case Term.Cast cast -> typing.cast(expr(cast.operand()), cast.type(), cast.modifiers());
+            case Term.Call call ->
+                new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
+            case Term.Scalar scalar -> scalar(scalar);
+            case Term.Exists exists -> standIn(new Subquery.Exists(binder.finish(subquery(exists.query()))));
+            case Term.Quantified quantified -> quantified(quantified);
+            case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
+        });
+    }
+
+    private Expr exprOrNull(Term term) {
+        return term == null ? null : expr(term);
+    }
+
+    private Expr logic(Term.Logic logic) {
+        List<Expr> args = Lists.map(
+                logic.args(), arg -> typing.condition(expr(arg), logic.op().name()));
+        return switch (logic.op()) {
+            case AND -> Exprs.and(args);
+            case OR -> Exprs.or(args);
+            default -> Exprs.not(args.getFirst());
+        };
+    }
+
+    private Expr isNull(Expr value, boolean negated) {
+        Expr test = typing.isNull(value);
+        if (!negated) {
+            return test;
+        }
+        return test instanceof Expr.Call call
+                ? new Expr.Call(Op.IS_NOT_NULL, Type.BOOLEAN, call.args())
+                : Exprs.not(test);
+    }
+
+    private Expr infix(String symbol, Term left, Term right) {
+        if (!(left instanceof Term.Row && right instanceof Term.Row && OPPOSITES.containsKey(symbol))) {
+            return typing.operator(symbol, expr(left), expr(right));
+        }
+        List<Expr> lefts = items(left);
+        List<Expr> rights = items(right);
+        List<Expr> compared = compare(symbol, lefts, rights);
+        if (symbol.equals("=") || symbol.equals("<>")) {
+            return symbol.equals("=") ? Exprs.and(compared) : Exprs.or(compared);
+        }
+        // Rows are ordered by their first pair that is not equal.
+        List<Expr> equal = compare("=", lefts, rights);
+        List<Expr> strict = compare(symbol.substring(0, 1), lefts, rights);
+        Expr order = compared.getLast();
+        for (int i = compared.size() - 2; i >= 0; i--) {
+            order = Exprs.or(List.of(strict.get(i), Exprs.and(List.of(equal.get(i), order))));
+        }
+        return order;
+    }
+
+    /** The values of a row, or the one value of anything else. */
+    private List<Expr> items(Term term) {
+        return term instanceof Term.Row row ? Lists.map(row.items(), this::bind) : List.of(bind(term));
+    }
+
+    private List<Expr> compare(String symbol, List<Expr> left, List<? extends Expr> right) {
+        return pairwise(left, right, (a, b) -> typing.operator(symbol, a, b));
+    }
+
+    private static List<Expr> pairwise(
+            List<Expr> left, List<? extends Expr> right, BiFunction<Expr, Expr, Expr> operator) {
+        if (left.size() != right.size()) {
+            throw ErrorCode.SYNTAX_ERROR.error("cannot compare ", left.size(), " columns with ", right.size());
+        }
+        return IntStream.range(0, left.size())
+                .mapToObj(i -> operator.apply(left.get(i), right.get(i)))
+                .toList();
+    }
+
+    private Expr choice(Term.Case choice) {
+        Expr operand = choice.operand() == null ? null : typing.resolved(expr(choice.operand()));
+        List<Expr> conditions = Lists.map(
+                choice.whens(),
+                when -> operand == null
+                        ? typing.condition(expr(when), "CASE/WHEN")
+                        : typing.operator("=", operand, expr(when)));
+        return typing.caseWhen(conditions, Lists.map(choice.thens(), this::expr), exprOrNull(choice.otherwise()));
+    }
+
+    private Expr scalar(Term.Scalar scalar) {
+        Output output = subquery(scalar.query());
+        if (output.names().size() != 1) {
+            throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
+        }
+        subqueryLabels.put(scalar, output.names().getFirst());
+        return standIn(new Subquery.Scalar(binder.finish(output)));
+    }
+
+    /** A comparison holds for ALL rows unless its opposite holds for ANY. */
+    private Expr quantified(Term.Quantified term) {
+        String symbol = term.all() ? OPPOSITES.get(term.symbol()) : term.symbol();
+        if (!OPPOSITES.containsKey(term.symbol()) || (term.left() instanceof Term.Row && !symbol.equals("="))) {
+            throw SqlException.unsupported("this use of " + term.symbol() + (term.all() ? " ALL" : " ANY"), term.at());
+        }
+        Node rows = binder.finish(subquery(term.query()));
+        List<Expr> operands = items(term.left());
+        List<Expr> comparisons = compare(symbol, operands, rows.columns());
+        Expr any = standIn(new Subquery.Any(rows, comparisons, Exprs.or(Lists.map(operands, typing::isNull))));
+        return term.all() ? Exprs.not(any) : any;
+    }
+
+    private Output subquery(Query query) {
+        return new QueryBinder(binder).query(query, scope);
+    }
+
+    private Expr standIn(Subquery subquery) {
+        return binder.workspace().standIn(subquery);
+    }
+}

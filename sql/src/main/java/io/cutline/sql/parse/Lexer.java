@@ -1,0 +1,232 @@
+package io.cutline.sql.parse;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.parse.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Splits text into statements of tokens. */
+public final class Lexer {
+    private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
+    private static final int MAX_OPERATOR_LENGTH = 63;
+    private static final int MAX_TOKENS = 2_000_000;
+
+    private final String text;
+    private int at;
+
+    private Lexer(String text) {
+        this.text = text;
+    }
+
+    /** The statements that are not empty, each closed by an END token. */
+    public static List<List<Token>> statements(String text) {
+        Lexer lexer = new Lexer(text);
+        List<List<Token>> statements = new ArrayList<>();
+        List<Token> current = new ArrayList<>();
+        for (int count = 0; count < MAX_TOKENS; count++) {
+            Token token = lexer.next();
+            if (token.kind() != Kind.END && !token.is(";")) {
+                current.add(token);
+            } else if (!current.isEmpty()) {
+                current.add(new Token(Kind.END, token.text(), token.at()));
+                statements.add(current);
+                current = new ArrayList<>();
+            }
+            if (token.kind() == Kind.END) {
+                return statements;
+            }
+        }
+        throw ErrorCode.TOO_COMPLEX.error("the query has more than ", MAX_TOKENS, " tokens");
+    }
+
+    private Token next() {
+        skipBlanks();
+        int start = at;
+        if (at == text.length()) {
+            return new Token(Kind.END, "", start);
+        }
+        char first = text.charAt(at);
+        if (first == '\'') {
+            return new Token(Kind.STRING, string(false), start);
+        } else if ((first == 'e' || first == 'E') && charAt(at + 1) == '\'') {
+            at++;
+            return new Token(Kind.STRING, Escapes.decode(string(true), start), start);
+        } else if (first == '"') {
+            return quotedName();
+        } else if (first == '$') {
+            return isDigit(charAt(at + 1)) ? parameter() : dollarQuoted();
+        } else if (isDigit(first) || (first == '.' && isDigit(charAt(at + 1)))) {
+            return number();
+        }
+        return isLetter(first) ? word() : symbol();
+    }
+
+    private void skipBlanks() {
+        while (at < text.length()) {
+            if (" \t\n\r\f".indexOf(text.charAt(at)) >= 0) {
+                at++;
+            } else if (text.startsWith("--", at)) {
+                while (at < text.length() && charAt(at) != '\n' && charAt(at) != '\r') {
+                    at++;
+                }
+            } else if (text.startsWith("/*", at)) {
+                skipComment();
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void skipComment() {
+        int start = at;
+        int depth = 0;
+        do {
+            if (at >= text.length()) {
+                throw error("unterminated /* comment", start);
+            }
+            int change = text.startsWith("/*", at) ? 1 : text.startsWith("*/", at) ? -1 : 0;
+            depth += change;
+            at += change == 0 ? 1 : 2;
+        } while (depth > 0);
+    }
+
+    /** Strings with only blanks between them, a line break among those, are one string. */
+    private String string(boolean backslashes) {
+        StringBuilder value = new StringBuilder();
+        int end;
+        do {
+            quoted('\'', backslashes, value);
+            end = at;
+            skipBlanks();
+        } while (charAt(at) == '\'' && text.substring(end, at).contains("\n"));
+        return value.toString();
+    }
+
+    private Token quotedName() {
+        int start = at;
+        StringBuilder name = new StringBuilder();
+        quoted('"', false, name);
+        if (name.isEmpty()) {
+            throw error("zero-length delimited identifier", start);
+        }
+        return new Token(Kind.QUOTED, name.toString(), start);
+    }
+
+    private void quoted(char quote, boolean backslashes, StringBuilder into) {
+        int start = at++;
+        while (at < text.length()) {
+            char next = text.charAt(at++);
+            if (next == quote && charAt(at) != quote) {
+                return;
+            }
+            into.append(next);
+            if (next == quote) {
+                at++;
+            } else if (next == '\\' && backslashes) {
+                into.append(charAt(at++));
+            }
+        }
+        throw error("unterminated quoted " + (quote == '"' ? "identifier" : "string"), start);
+    }
+
+    private Token dollarQuoted() {
+        int start = at++;
+        while (isLetter(charAt(at)) || isDigit(charAt(at))) {
+            at++;
+        }
+        if (charAt(at) != '$' || at - start > MAX_OPERATOR_LENGTH) {
+            throw error("syntax error at or near \"$\"", start);
+        }
+        String tag = text.substring(start, ++at);
+        int end = text.indexOf(tag, at);
+        if (end < 0) {
+            throw error("unterminated dollar-quoted string", start);
+        }
+        String value = text.substring(at, end);
+        at = end + tag.length();
+        return new Token(Kind.STRING, value, start);
+    }
+
+    private Token parameter() {
+        int start = at++;
+        skipDigits();
+        return new Token(Kind.PARAMETER, text.substring(start + 1, at), start);
+    }
+
+    private Token number() {
+        int start = at;
+        skipDigits();
+        if (charAt(at) == '.') {
+            at++;
+            skipDigits();
+        }
+        int exponent = at + (charAt(at + 1) == '+' || charAt(at + 1) == '-' ? 2 : 1);
+        if ((charAt(at) == 'e' || charAt(at) == 'E') && isDigit(charAt(exponent))) {
+            at = exponent;
+            skipDigits();
+        }
+        if (isLetter(charAt(at))) {
+            throw error("trailing junk after numeric literal", start);
+        }
+        return new Token(Kind.NUMBER, text.substring(start, at), start);
+    }
+
+    /** Only ASCII letters are folded, as in PostgreSQL. */
+    private Token word() {
+        int start = at;
+        StringBuilder word = new StringBuilder();
+        for (char next = charAt(at); isLetter(next) || isDigit(next) || next == '$'; next = charAt(++at)) {
+            word.append(next < 128 ? Character.toLowerCase(next) : next);
+        }
+        return new Token(Kind.WORD, word.toString(), start);
+    }
+
+    private Token symbol() {
+        int start = at;
+        at = text.startsWith("::", at) ? at + 2 : Math.max(at + 1, operatorEnd());
+        String symbol = text.substring(start, at);
+        return new Token(Kind.SYMBOL, symbol.equals("!=") ? "<>" : symbol, start);
+    }
+
+    /** An operator made of the standard's characters never ends in a sign, so that {@code a<-1} compares. */
+    private int operatorEnd() {
+        int end = at;
+        boolean standard = true;
+        while (end - at < MAX_OPERATOR_LENGTH
+                && isOperatorChar(charAt(end))
+                && !text.startsWith("--", end)
+                && !text.startsWith("/*", end)) {
+            standard &= "+-*/<>=".indexOf(text.charAt(end++)) >= 0;
+        }
+        while (standard && end > at && (charAt(end - 1) == '+' || charAt(end - 1) == '-')) {
+            end--;
+        }
+        return end;
+    }
+
+    private void skipDigits() {
+        while (isDigit(charAt(at))) {
+            at++;
+        }
+    }
+
+    private char charAt(int offset) {
+        return offset < text.length() ? text.charAt(offset) : '\0';
+    }
+
+    static boolean isOperatorChar(char c) {
+        return OPERATOR_CHARS.indexOf(c) >= 0;
+    }
+
+    private static boolean isDigit(char c) {
+        return c >= '0' && c <= '9';
+    }
+
+    private static boolean isLetter(char c) {
+        return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_' || c >= 128;
+    }
+
+    private static SqlException error(String message, int at) {
+        return new SqlException(ErrorCode.SYNTAX_ERROR, message, at);
+    }
+}

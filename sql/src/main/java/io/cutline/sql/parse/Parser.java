@@ -1,0 +1,189 @@
+package io.cutline.sql.parse;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.parse.Statement.Assign;
+import io.cutline.sql.parse.Statement.Mode;
+import io.cutline.sql.parse.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses one statement. */
+public final class Parser {
+    /** PostgreSQL's other commands, which deserve a better answer than a syntax error. */
+    private static final Set<String> UNSUPPORTED = Tokens.words("""
+            alter analyze call checkpoint close cluster comment copy create declare delete do drop execute fetch grant
+            import insert listen load lock merge move notify prepare reassign refresh reindex release revoke savepoint
+            security truncate unlisten update vacuum""");
+
+    private static final Set<String> IGNORED_OPTIONS =
+            Tokens.words("verbose costs settings buffers wal timing summary");
+
+    private static final Set<String> STARTS_READ = Tokens.words("select with values table explain (");
+
+    private final Tokens tokens;
+
+    private Parser(Tokens tokens) {
+        this.tokens = tokens;
+    }
+
+    /** Takes one of {@link Lexer#statements}. */
+    public static Statement parse(List<Token> statement) {
+        Tokens tokens = new Tokens(statement);
+        Statement parsed = new Parser(tokens).statement();
+        if (!tokens.atEnd()) {
+            throw tokens.unexpected("the end of the statement");
+        }
+        return parsed;
+    }
+
+    /** Whether it can only be a {@link Statement.Read}. Any other statement is a command, or wrong. */
+    public static boolean startsQuery(List<Token> statement) {
+        return statement.getFirst().isIn(STARTS_READ);
+    }
+
+    private Statement statement() {
+        if (tokens.accept("set")) {
+            return set();
+        } else if (tokens.accept("reset")) {
+            return new Statement.Reset(tokens.accept("all") ? null : settingName());
+        } else if (tokens.accept("show")) {
+            return tokens.accept("all") ? new Statement.ShowAll() : new Statement.Show(settingName());
+        } else if (tokens.accept("start", "transaction")) {
+            return new Statement.Begin("START TRANSACTION", modes(true));
+        } else if (tokens.accept("begin")) {
+            tokens.acceptAny("work", "transaction");
+            return new Statement.Begin("BEGIN", modes(true));
+        } else if (tokens.acceptAny("commit", "end")) {
+            return end(true);
+        } else if (tokens.acceptAny("rollback", "abort")) {
+            return end(false);
+        } else if (tokens.accept("deallocate")) {
+            tokens.accept("prepare");
+            return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
+        } else if (tokens.accept("discard")) {
+            return discard();
+        }
+        Mode mode = tokens.accept("explain") ? explainMode() : Mode.RUN;
+        refuseOtherCommands(tokens);
+        return new Statement.Read(new QueryParser(tokens).query(), mode);
+    }
+
+    static void refuseOtherCommands(Tokens tokens) {
+        if (tokens.peek().isIn(UNSUPPORTED)) {
+            throw new SqlException(
+                    ErrorCode.UNSUPPORTED,
+                    tokens.peek().text().toUpperCase(Locale.ROOT) + " is not supported",
+                    tokens.at(),
+                    "SQL only reads. Indices and documents are written through the REST interface.");
+        }
+    }
+
+    private Statement set() {
+        if (tokens.accept("session", "characteristics", "as", "transaction")) {
+            return new Statement.SetModes(modes(false));
+        }
+        boolean local = tokens.accept("local");
+        tokens.accept("session");
+        tokens.refuse("SET SESSION AUTHORIZATION", "authorization");
+        tokens.refuse("SET ROLE", "role");
+        if (tokens.accept("transaction")) {
+            tokens.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
+            return new Statement.SetModes(modes(true));
+        }
+        boolean needsEquals = !tokens.sees("time", "zone") && !tokens.sees("names") && !tokens.sees("schema");
+        String name = settingName();
+        if (needsEquals && !tokens.acceptAny("to", "=")) {
+            throw tokens.unexpected("\"TO\" or \"=\"");
+        }
+        boolean toDefault = tokens.accept("default") || (!needsEquals && tokens.accept("local"));
+        return new Assign(name, toDefault ? null : String.join(", ", tokens.list(this::settingValue)), local);
+    }
+
+    private String settingName() {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        } else if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        } else if (tokens.accept("session", "authorization")) {
+            return "session_authorization";
+        } else if (tokens.accept("names")) {
+            return "client_encoding";
+        } else if (tokens.accept("schema")) {
+            return "search_path";
+        }
+        StringBuilder name = new StringBuilder(tokens.name());
+        while (tokens.accept(".")) {
+            name.append('.').append(tokens.label());
+        }
+        return name.toString();
+    }
+
+    private String settingValue() {
+        if (tokens.accept("-")) {
+            return "-" + tokens.take(Kind.NUMBER, "a number").text();
+        }
+        Kind kind = tokens.peek().kind();
+        return kind == Kind.STRING || kind == Kind.NUMBER ? tokens.take().text() : tokens.label();
+    }
+
+    private List<Assign> modes(boolean local) {
+        String prefix = local ? "transaction_" : "default_transaction_";
+        List<Assign> modes = new ArrayList<>();
+        while (!tokens.atEnd()) {
+            if (tokens.accept("isolation", "level")) {
+                String level = tokens.sees("serializable") ? tokens.label() : tokens.label() + " " + tokens.label();
+                modes.add(new Assign(prefix + "isolation", level, local));
+            } else if (tokens.accept("read", "only")) {
+                modes.add(new Assign(prefix + "read_only", "on", local));
+            } else if (tokens.accept("read", "write")) {
+                modes.add(new Assign(prefix + "read_only", "off", local));
+            } else if (!tokens.accept("not", "deferrable") && !tokens.acceptAny("deferrable", ",")) {
+                throw tokens.unexpected("ISOLATION LEVEL, READ ONLY or READ WRITE");
+            }
+        }
+        return modes;
+    }
+
+    private Statement end(boolean commit) {
+        tokens.acceptAny("work", "transaction");
+        tokens.refuse("SAVEPOINT", "to");
+        tokens.refuse("PREPARE TRANSACTION", "prepared");
+        tokens.refuse("AND CHAIN", "and", "chain");
+        tokens.accept("and", "no", "chain");
+        return new Statement.End(commit);
+    }
+
+    private Statement discard() {
+        String what = tokens.peek().text().toUpperCase(Locale.ROOT);
+        if (!tokens.acceptAny("all", "plans", "sequences", "temp", "temporary")) {
+            throw tokens.unexpected("ALL, PLANS, SEQUENCES or TEMP");
+        }
+        return new Statement.Discard(what);
+    }
+
+    private Mode explainMode() {
+        boolean analyze;
+        if (tokens.sees("(") && !tokens.seesSubquery()) {
+            analyze =
+                    tokens.inParentheses(() -> tokens.list(this::asksToAnalyze)).contains(true);
+        } else {
+            analyze = tokens.acceptAny("analyze", "analyse");
+            tokens.accept("verbose");
+        }
+        return analyze ? Mode.EXPLAIN_ANALYZE : Mode.EXPLAIN;
+    }
+
+    private boolean asksToAnalyze() {
+        int at = tokens.at();
+        String option = tokens.label();
+        String value = tokens.sees(",") || tokens.sees(")") ? "on" : settingValue();
+        if (option.equals("analyze") || option.equals("analyse")) {
+            return !List.of("false", "off", "0").contains(value);
+        } else if (IGNORED_OPTIONS.contains(option) || (option.equals("format") && value.equals("text"))) {
+            return false;
+        }
+        throw SqlException.unsupported(("explain (" + option + " " + value + ")").toUpperCase(Locale.ROOT), at);
+    }
+}

@@ -1,0 +1,72 @@
+package io.cutline.sql.parse;
+
+import java.util.List;
+
+/** A query as it was written. A clause that was left out is empty, or null if it is a single term. */
+public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit) {
+    public record With(Alias name, Query query) {}
+
+    public record Order(Term term, boolean descending, boolean nullsFirst) {}
+
+    /** A name for a table, and for its first columns. */
+    public record Alias(String table, List<String> columns, int at) {}
+
+    public record Item(Term term, String alias) {}
+
+    /** What ORDER BY and LIMIT apply to. */
+    public sealed interface Body {}
+
+    public record Select(
+            boolean distinct,
+            List<Term> distinctOn,
+            List<Item> items,
+            List<From> from,
+            Term where,
+            List<Term> groupBy,
+            Term having)
+            implements Body {}
+
+    public record Values(List<Term.Row> rows) implements Body {}
+
+    public record Nested(Query query) implements Body {}
+
+    /** Set operations, applied from the left. A list, so that a thousand UNIONs make no deep tree. */
+    public record Compound(Body first, List<Step> steps) implements Body {}
+
+    public record Step(SetOperator operator, Body operand, int at) {}
+
+    public enum SetOperator {
+        UNION,
+        UNION_ALL,
+        INTERSECT,
+        EXCEPT
+    }
+
+    /** An item of FROM. */
+    public sealed interface From {}
+
+    public record Table(List<String> name, int at) implements From {}
+
+    public record Derived(Query query, boolean lateral) implements From {}
+
+    public record Aliased(From from, Alias alias) implements From {}
+
+    public record Join(JoinType type, From left, From right, JoinOn on, int at) implements From {}
+
+    public enum JoinType {
+        INNER,
+        LEFT,
+        RIGHT,
+        FULL
+    }
+
+    /** Which rows of a join match. */
+    public sealed interface JoinOn {}
+
+    public record On(Term condition) implements JoinOn {}
+
+    /** With no columns, a cross join. */
+    public record Using(List<String> columns) implements JoinOn {}
+
+    public record Natural() implements JoinOn {}
+}

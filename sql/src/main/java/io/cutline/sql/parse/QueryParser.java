@@ -1,0 +1,256 @@
+package io.cutline.sql.parse;
+
+import io.cutline.sql.parse.Query.Alias;
+import io.cutline.sql.parse.Query.Body;
+import io.cutline.sql.parse.Query.From;
+import io.cutline.sql.parse.Query.JoinOn;
+import io.cutline.sql.parse.Query.JoinType;
+import io.cutline.sql.parse.Query.SetOperator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Parses queries and their clauses. */
+final class QueryParser {
+    private static final Set<String> ENDS_SELECT_LIST =
+            Tokens.words("from where group having window order limit offset fetch for union intersect except into )");
+
+    private final Tokens tokens;
+    private final TermParser terms;
+
+    QueryParser(Tokens tokens) {
+        this.tokens = tokens;
+        this.terms = new TermParser(tokens, () -> tokens.inParentheses(this::query));
+    }
+
+    Query query() {
+        int level = tokens.descend();
+        List<Query.With> with = List.of();
+        if (tokens.accept("with")) {
+            tokens.refuse("WITH RECURSIVE", "recursive");
+            with = tokens.list(this::with);
+        }
+        Body body = unions();
+        List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
+        Term offset = offset();
+        Term limit = limit();
+        offset = offset == null ? offset() : offset;
+        tokens.refuse("FOR UPDATE or FOR SHARE", "for");
+        tokens.ascendTo(level);
+        // Parentheses change nothing: (SELECT a FROM t) ORDER BY b may sort by a column that is not selected.
+        if (with.isEmpty()
+                && body instanceof Query.Nested(Query inner)
+                && inner.offset() == null
+                && inner.limit() == null) {
+            return new Query(inner.with(), inner.body(), orderBy.isEmpty() ? inner.orderBy() : orderBy, offset, limit);
+        }
+        return new Query(with, body, orderBy, offset, limit);
+    }
+
+    private Query.With with() {
+        Alias name = alias();
+        tokens.expect("as");
+        if (!tokens.accept("not", "materialized")) {
+            tokens.accept("materialized");
+        }
+        return new Query.With(name, tokens.inParentheses(this::query));
+    }
+
+    private Query.Order order() {
+        Term term = terms.term();
+        tokens.refuse("ORDER BY USING", "using");
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+        return new Query.Order(term, descending, nullsFirst);
+    }
+
+    private Term offset() {
+        if (!tokens.accept("offset")) {
+            return null;
+        }
+        Term offset = terms.term();
+        tokens.acceptAny("row", "rows");
+        return offset;
+    }
+
+    private Term limit() {
+        if (tokens.accept("limit")) {
+            return tokens.accept("all") ? null : terms.term();
+        } else if (!tokens.accept("fetch", "first") && !tokens.accept("fetch", "next")) {
+            return null;
+        }
+        Term count = tokens.sees("row") || tokens.sees("rows") ? new Term.Numeral("1", tokens.at()) : terms.term();
+        if (!tokens.accept("row")) {
+            tokens.expect("rows");
+        }
+        tokens.refuse("WITH TIES", "with");
+        tokens.expect("only");
+        return count;
+    }
+
+    private Body unions() {
+        Body first = intersections();
+        List<Query.Step> steps = new ArrayList<>();
+        while (tokens.sees("union") || tokens.sees("except")) {
+            int at = tokens.at();
+            steps.add(new Query.Step(setOperator(), intersections(), at));
+        }
+        return steps.isEmpty() ? first : new Query.Compound(first, steps);
+    }
+
+    private Body intersections() {
+        Body first = operand();
+        List<Query.Step> steps = new ArrayList<>();
+        while (tokens.sees("intersect")) {
+            int at = tokens.at();
+            steps.add(new Query.Step(setOperator(), operand(), at));
+        }
+        return steps.isEmpty() ? first : new Query.Compound(first, steps);
+    }
+
+    private SetOperator setOperator() {
+        if (tokens.accept("union", "all")) {
+            return SetOperator.UNION_ALL;
+        }
+        String word = tokens.take().text().toUpperCase(Locale.ROOT);
+        tokens.refuse(word + " ALL", "all");
+        tokens.accept("distinct");
+        return SetOperator.valueOf(word);
+    }
+
+    private Body operand() {
+        Parser.refuseOtherCommands(tokens);
+        if (tokens.sees("(")) {
+            return new Query.Nested(tokens.inParentheses(this::query));
+        } else if (tokens.accept("values")) {
+            return new Query.Values(tokens.list(this::row));
+        } else if (tokens.accept("table")) {
+            List<Query.Item> all = List.of(new Query.Item(new Term.Star(List.of(), tokens.at()), null));
+            return new Query.Select(false, List.of(), all, List.of(table()), null, List.of(), null);
+        }
+        tokens.expect("select");
+        return select();
+    }
+
+    private Term.Row row() {
+        int at = tokens.at();
+        return new Term.Row(terms.termsInParentheses(), at);
+    }
+
+    private Body select() {
+        List<Term> distinctOn = tokens.accept("distinct", "on") ? terms.termsInParentheses() : List.of();
+        boolean distinct = distinctOn.isEmpty() && !tokens.accept("all") && tokens.accept("distinct");
+        List<Query.Item> items = endsSelectList() && !distinct ? List.of() : tokens.list(this::item);
+        tokens.refuse("SELECT INTO", "into");
+        List<From> from = tokens.accept("from") ? tokens.list(this::joins) : List.of();
+        Term where = tokens.accept("where") ? terms.term() : null;
+        List<Term> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
+        Term having = tokens.accept("having") ? terms.term() : null;
+        tokens.refuse("a window function", "window");
+        return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having);
+    }
+
+    private boolean endsSelectList() {
+        return tokens.atEnd() || tokens.peek().isIn(ENDS_SELECT_LIST);
+    }
+
+    private Query.Item item() {
+        if (tokens.sees("*")) {
+            return new Query.Item(new Term.Star(List.of(), tokens.take().at()), null);
+        }
+        Term term = terms.term();
+        boolean aliased = tokens.accept("as") || (tokens.peek().isWord() && !endsSelectList());
+        return new Query.Item(term, aliased ? tokens.label() : null);
+    }
+
+    private Term groupKey() {
+        tokens.refuse("ROLLUP", "rollup", "(");
+        tokens.refuse("CUBE", "cube", "(");
+        tokens.refuse("GROUPING SETS", "grouping", "sets");
+        int at = tokens.at();
+        return tokens.accept("(", ")") ? new Term.Row(List.of(), at) : terms.term();
+    }
+
+    private From joins() {
+        int level = tokens.descend();
+        From from = fromItem();
+        while (true) {
+            int at = tokens.at();
+            boolean cross = tokens.accept("cross");
+            boolean natural = !cross && tokens.accept("natural");
+            JoinType type = joinType();
+            if (type == null && !cross && !natural) {
+                tokens.ascendTo(level);
+                return from;
+            } else if (type == null || (cross && type != JoinType.INNER)) {
+                throw tokens.unexpected("\"JOIN\"");
+            }
+            tokens.descend();
+            from = cross || natural
+                    ? new Query.Join(
+                            type, from, fromItem(), cross ? new Query.Using(List.of()) : new Query.Natural(), at)
+                    : new Query.Join(type, from, joins(), joinOn(), at);
+        }
+    }
+
+    /** Null if no join follows. */
+    private JoinType joinType() {
+        if (tokens.accept("join") || tokens.accept("inner", "join")) {
+            return JoinType.INNER;
+        } else if (!tokens.sees("left") && !tokens.sees("right") && !tokens.sees("full")) {
+            return null;
+        }
+        JoinType type = JoinType.valueOf(tokens.take().text().toUpperCase(Locale.ROOT));
+        tokens.accept("outer");
+        tokens.expect("join");
+        return type;
+    }
+
+    private JoinOn joinOn() {
+        if (tokens.accept("using")) {
+            List<String> columns = names();
+            tokens.refuse("an alias for USING", "as");
+            return new Query.Using(columns);
+        }
+        tokens.expect("on");
+        return new Query.On(terms.term());
+    }
+
+    private From fromItem() {
+        boolean lateral = tokens.accept("lateral");
+        From from;
+        if (tokens.seesSubquery()) {
+            from = new Query.Derived(tokens.inParentheses(this::query), lateral);
+        } else {
+            from = tokens.sees("(") ? tokens.inParentheses(this::joins) : table();
+        }
+        from = tokens.accept("as") || tokens.seesName() ? new Query.Aliased(from, alias()) : from;
+        tokens.refuse("TABLESAMPLE", "tablesample");
+        return from;
+    }
+
+    private From table() {
+        tokens.accept("only");
+        int at = tokens.at();
+        List<String> name = new ArrayList<>(List.of(tokens.name()));
+        while (tokens.accept(".")) {
+            name.add(tokens.label());
+        }
+        if (tokens.sees("(")) {
+            throw SqlException.unsupported("the table function " + name.getLast(), at);
+        } else if (tokens.sees("-")) {
+            throw tokens.unexpected("double quotes around an index's name that has a dash in it");
+        }
+        return new Query.Table(name, at);
+    }
+
+    private Alias alias() {
+        int at = tokens.at();
+        return new Alias(tokens.name(), tokens.sees("(") ? names() : List.of(), at);
+    }
+
+    private List<String> names() {
+        return tokens.inParentheses(() -> tokens.list(tokens::name));
+    }
+}

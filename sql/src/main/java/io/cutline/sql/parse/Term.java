@@ -1,0 +1,65 @@
+package io.cutline.sql.parse;
+
+import io.cutline.core.expr.Op;
+import java.util.List;
+
+/** An expression as it was written. A part that was left out is null. */
+public sealed interface Term {
+    /** The offset that an error about it points to. */
+    int at();
+
+    record Name(List<String> parts, int at) implements Term {}
+
+    /** {@code *} or {@code table.*}. */
+    record Star(List<String> table, int at) implements Term {}
+
+    record Numeral(String text, int at) implements Term {}
+
+    record Text(String value, int at) implements Term {}
+
+    record Truth(boolean value, int at) implements Term {}
+
+    record Null(int at) implements Term {}
+
+    /** Counted from 0. */
+    record Parameter(int index, int at) implements Term {}
+
+    /** AND, OR or NOT. */
+    record Logic(Op op, List<Term> args, int at) implements Term {}
+
+    record Infix(String symbol, Term left, Term right, int at) implements Term {}
+
+    record Prefix(String symbol, Term operand, int at) implements Term {}
+
+    record IsNull(Term operand, boolean negated, int at) implements Term {}
+
+    /** IS TRUE, IS FALSE, or with a null value IS UNKNOWN. */
+    record IsTruth(Term operand, Boolean value, int at) implements Term {}
+
+    record NotDistinct(Term left, Term right, int at) implements Term {}
+
+    record In(Term value, List<Term> list, int at) implements Term {}
+
+    record Like(Term value, Term pattern, Term escape, boolean ignoreCase, int at) implements Term {}
+
+    record Case(Term operand, List<Term> whens, List<Term> thens, Term otherwise, int at) implements Term {}
+
+    /** The type has PostgreSQL's internal name, such as {@code int4}. */
+    record Cast(Term operand, String type, List<Integer> modifiers, int at) implements Term {}
+
+    /** A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}. */
+    record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
+        Call(String name, List<Term> args, int at) {
+            this(name, args, false, null, at);
+        }
+    }
+
+    record Row(List<Term> items, int at) implements Term {}
+
+    record Scalar(Query query, int at) implements Term {}
+
+    record Exists(Query query, int at) implements Term {}
+
+    /** A comparison with ANY or ALL of a query's rows. IN is {@code = ANY}. */
+    record Quantified(Term left, String symbol, boolean all, Query query, int at) implements Term {}
+}

@@ -1,0 +1,87 @@
+package io.cutline.sql.parse;
+
+import io.cutline.sql.parse.Token.Kind;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Parses the names of types, some of which are several words. */
+final class TypeParser {
+    private static final Set<String> INTERVAL_UNITS = Tokens.words("year month day hour minute second");
+
+    private final Tokens tokens;
+
+    TypeParser(Tokens tokens) {
+        this.tokens = tokens;
+    }
+
+    /** Whether a type and then a string come next, as in {@code DATE '2024-01-31'}. */
+    boolean seesLiteral() {
+        Kind following = tokens.peek(1).kind();
+        return (tokens.seesName() && (following == Kind.STRING || following == Kind.PARAMETER))
+                || tokens.sees("double", "precision")
+                || tokens.sees("timestamp", "with", "time")
+                || tokens.sees("timestamp", "without", "time");
+    }
+
+    Term literal(Supplier<Term> string) {
+        int at = tokens.at();
+        Term.Cast type = castOf(null, at);
+        Term value = string.get();
+        if (type.type().equals("interval") && tokens.peek().isIn(INTERVAL_UNITS)) {
+            String unit = tokens.take().text();
+            tokens.refuse("a range of interval fields", "to");
+            if (!(value instanceof Term.Text(String count, int start) && count.matches(" *[-+]?[0-9]+ *"))) {
+                throw SqlException.unsupported("an interval field after anything but a whole number", at);
+            }
+            value = new Term.Text(count + " " + unit, start);
+        }
+        return new Term.Cast(value, type.type(), type.modifiers(), at);
+    }
+
+    /** Reads a type, and casts the operand to it. */
+    Term.Cast castOf(Term operand, int at) {
+        tokens.accept("pg_catalog", ".");
+        String name = internalName();
+        List<Integer> modifiers =
+                tokens.sees("(") ? tokens.inParentheses(() -> tokens.list(this::modifier)) : List.of();
+        if (name.equals("timestamp") || name.equals("time")) {
+            tokens.accept("without", "time", "zone");
+            name += tokens.accept("with", "time", "zone") ? "tz" : "";
+        } else if (name.equals("interval") && tokens.peek().isIn(INTERVAL_UNITS)) {
+            throw SqlException.unsupported("a cast to an interval field", tokens.at());
+        } else if (name.equals("float")) {
+            name = !modifiers.isEmpty() && modifiers.getFirst() <= 24 ? "float4" : "float8";
+            modifiers = List.of();
+        }
+        tokens.refuse("an array", "[");
+        return new Term.Cast(operand, name, modifiers, at);
+    }
+
+    private String internalName() {
+        if (tokens.accept("double", "precision")) {
+            return "float8";
+        } else if (tokens.accept("character", "varying") || tokens.accept("char", "varying")) {
+            return "varchar";
+        }
+        String name = tokens.name();
+        return switch (name) {
+            case "smallint" -> "int2";
+            case "int", "integer" -> "int4";
+            case "bigint" -> "int8";
+            case "real" -> "float4";
+            case "dec", "decimal" -> "numeric";
+            case "boolean" -> "bool";
+            case "char", "character" -> "bpchar";
+            default -> name;
+        };
+    }
+
+    private int modifier() {
+        int sign = tokens.accept("-") ? -1 : 1;
+        if (!tokens.peek().text().matches("[0-9]{1,9}")) {
+            throw tokens.unexpected("a whole number");
+        }
+        return sign * Integer.parseInt(tokens.take().text());
+    }
+}

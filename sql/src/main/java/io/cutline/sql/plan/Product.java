@@ -1,0 +1,61 @@
+package io.cutline.sql.plan;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.join.plan.Plan.Join.Kind;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.algebra.Terms;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A nest of inner joins and filters, flattened: the rows of the product of some inputs that meet some conditions. */
+record Product(List<Node> inputs, List<Expr> conditions) {
+    static Product of(Node node) {
+        Product product = new Product(new ArrayList<>(), new ArrayList<>());
+        product.gather(node);
+        product.conditions.addAll(Conditions.implied(product.conditions));
+        return product;
+    }
+
+    /** Inner conditions come first, since an outer one may count on them as a guard. */
+    private void gather(Node node) {
+        if (node instanceof Node.Filter || (node instanceof Node.Join join && join.kind() == Kind.INNER)) {
+            node.inputs().forEach(this::gather);
+            conditions.addAll(
+                    Exprs.conjuncts(Conditions.factored(node.expressions().getFirst())));
+        } else {
+            inputs.add(node);
+        }
+    }
+
+    /**
+     * The order as written, except that an input waits until an equality ties it to those before it. That avoids needless
+     * cross products. Sizes are not known here: the engine picks the driving side of each join when it runs.
+     */
+    List<Node> inJoinOrder() {
+        List<Expr.Call> equalities = conditions.stream()
+                .filter(Terms::isEquality)
+                .map(Expr.Call.class::cast)
+                .toList();
+        List<Node> waiting = new ArrayList<>(inputs);
+        List<Node> order = new ArrayList<>();
+        BitSet joined = new BitSet();
+        while (!waiting.isEmpty()) {
+            int next = IntStream.range(0, waiting.size())
+                    .filter(i -> !order.isEmpty() && isTied(joined, waiting.get(i), equalities))
+                    .findFirst()
+                    .orElse(0);
+            order.add(waiting.remove(next));
+            joined.or(Terms.variables(order.getLast().columns()));
+        }
+        return order;
+    }
+
+    private static boolean isTied(BitSet joined, Node input, List<Expr.Call> equalities) {
+        BitSet its = Terms.variables(input.columns());
+        return equalities.stream()
+                .anyMatch(equality -> Conditions.asKey(equality, joined, its).isPresent());
+    }
+}

@@ -1,0 +1,200 @@
+package io.cutline.sql.plan;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.SortKey;
+import io.cutline.join.plan.Plan;
+import io.cutline.join.plan.Plan.Join.Kind;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.rel.RelCollations;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.logical.LogicalAggregate;
+import org.apache.calcite.rel.logical.LogicalFilter;
+import org.apache.calcite.rel.logical.LogicalJoin;
+import org.apache.calcite.rel.logical.LogicalProject;
+import org.apache.calcite.rel.logical.LogicalSort;
+import org.apache.calcite.rel.logical.LogicalUnion;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.util.ImmutableBitSet;
+
+/** Turns algebra into Calcite's operators, and variables into positions. */
+final class ToCalcite {
+    /** A WITH query is planned once for each use, so a short text can stand for a vast tree. */
+    private static final int MAX_OPERATORS = 5_000;
+
+    record Converted(RelNode rel, Layout layout) {
+        Converted(RelNode rel, List<Ref> columns) {
+            this(rel, new Layout(columns));
+        }
+    }
+
+    private final RelOptCluster cluster;
+    private final Scalars scalars = new Scalars();
+    private final IdentityHashMap<Node, Integer> uses = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Integer> sharedIds = new IdentityHashMap<>();
+    private int operators;
+
+    ToCalcite(RelOptCluster cluster, Node root) {
+        this.cluster = cluster;
+        countUses(root);
+    }
+
+    private void countUses(Node node) {
+        uses.merge(node, 1, Integer::sum);
+        // A tree that is used twice uses all its parts twice, unless it is run only once.
+        if (uses.get(node) == 1 || (uses.get(node) == 2 && isRepeatable(node))) {
+            node.inputs().forEach(this::countUses);
+        }
+    }
+
+    /** A LIMIT may break ties either way, and a sum of doubles depends on the order in which rows arrive. */
+    private static boolean isRepeatable(Node node) {
+        return switch (node) {
+            case Node.Sort sort -> !sort.dropsRows();
+            case Node.Aggregate aggregate ->
+                aggregate.calls().stream()
+                        .noneMatch(call -> call.type() == Type.DOUBLE
+                                && (call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG));
+            default -> true;
+        };
+    }
+
+    Converted convert(Node node) {
+        if (++operators > MAX_OPERATORS) {
+            throw ErrorCode.TOO_COMPLEX.error("the statement needs more than ", MAX_OPERATORS, " operators");
+        }
+        Converted converted = switch (node) {
+            case Node.Scan scan ->
+                leaf(
+                        scan,
+                        new Plan.Scan(
+                                scan.index(),
+                                scan.fields(),
+                                Expr.TRUE,
+                                Trimmer.first(scan.fields().size())));
+            case Node.Values values ->
+                leaf(values, new Plan.Values(Lists.map(values.columns(), Ref::type), values.rows()));
+            case Node.Filter _ -> product(Product.of(node));
+            case Node.Join join ->
+                join.kind() == Kind.INNER
+                        ? product(Product.of(node))
+                        : join(
+                                join.kind(),
+                                convert(join.left()),
+                                convert(join.right()),
+                                Conditions.factored(join.condition()));
+            case Node.Project project -> project(convert(project.input()), project.values(), project.columns());
+            case Node.Aggregate aggregate -> aggregate(aggregate);
+            case Node.Sort sort -> sort(sort);
+            case Node.Union union -> union(union);
+        };
+        if (uses.get(node) == 1 || isRepeatable(node)) {
+            return converted;
+        }
+        int id = sharedIds.computeIfAbsent(node, _ -> sharedIds.size());
+        return barrier(converted, input -> new Plan.Shared(id, input));
+    }
+
+    private Converted leaf(Node node, Plan plan) {
+        return new Converted(new Rels.Leaf(cluster, plan), node.columns());
+    }
+
+    private static Converted barrier(Converted input, UnaryOperator<Plan> operator) {
+        return new Converted(new Rels.Barrier(input.rel(), operator), input.layout());
+    }
+
+    private Converted product(Product product) {
+        Converted rows = product.inJoinOrder().stream()
+                .map(this::convert)
+                .reduce((left, right) -> join(Kind.INNER, left, right, Expr.TRUE))
+                .orElseThrow();
+        RexNode condition = scalars.condition(Exprs.and(product.conditions()), rows.layout());
+        return condition.isAlwaysTrue()
+                ? rows
+                : new Converted(LogicalFilter.create(rows.rel(), condition), rows.layout());
+    }
+
+    private Converted join(Kind kind, Converted left, Converted right, Expr condition) {
+        Layout both =
+                new Layout(Lists.concat(left.layout().columns(), right.layout().columns()));
+        JoinRelType type = JoinRelType.valueOf(kind.name());
+        RelNode join = LogicalJoin.create(
+                left.rel(), right.rel(), List.of(), scalars.condition(condition, both), Set.of(), type);
+        return new Converted(join, type.projectsRight() ? both : left.layout());
+    }
+
+    private Converted project(Converted input, List<? extends Expr> values, List<Ref> columns) {
+        List<RexNode> computed = Lists.map(values, value -> scalars.value(value, input.layout()));
+        return new Converted(
+                LogicalProject.create(input.rel(), List.of(), computed, Scalars.rowType(values.size()), Set.of()),
+                columns);
+    }
+
+    private Converted aggregate(Node.Aggregate aggregate) {
+        Converted input = convert(aggregate.input());
+        ImmutableBitSet groups = ImmutableBitSet.of(input.layout().positions(aggregate.groupBy()));
+        List<org.apache.calcite.rel.core.AggregateCall> calls = Lists.map(
+                aggregate.calls(),
+                call -> org.apache.calcite.rel.core.AggregateCall.create(
+                        new Rels.Measure(Layout.move(call, input.layout()::position)),
+                        false,
+                        false,
+                        false,
+                        List.of(),
+                        List.of(),
+                        -1,
+                        null,
+                        RelCollations.EMPTY,
+                        Scalars.VALUE,
+                        null));
+        return new Converted(
+                LogicalAggregate.create(input.rel(), List.of(), groups, null, calls),
+                Lists.concat(Lists.map(groups.asList(), input.layout().columns()::get), aggregate.results()));
+    }
+
+    private Converted sort(Node.Sort sort) {
+        Converted input = convert(sort.input());
+        List<SortKey> keys = Layout.move(sort.keys(), input.layout()::position);
+        if (!sort.partition().isEmpty()) {
+            List<Integer> groups = input.layout().positions(sort.partition());
+            return barrier(input, rows -> new Plan.GroupLimit(rows, groups, keys, sort.offset(), sort.limit()));
+        } else if (sort.dropsRows()) {
+            return barrier(input, rows -> new Plan.Sort(rows, keys, sort.offset(), sort.limit()));
+        } else if (keys.isEmpty()) {
+            return input;
+        }
+        List<RelFieldCollation> order = Lists.map(
+                keys,
+                key -> new RelFieldCollation(
+                        key.column(),
+                        key.descending()
+                                ? RelFieldCollation.Direction.DESCENDING
+                                : RelFieldCollation.Direction.ASCENDING,
+                        key.nullsFirst()
+                                ? RelFieldCollation.NullDirection.FIRST
+                                : RelFieldCollation.NullDirection.LAST));
+        return new Converted(LogicalSort.create(input.rel(), RelCollations.of(order), null, null), input.layout());
+    }
+
+    private Converted union(Node.Union union) {
+        List<RelNode> arms = Lists.map(union.arms(), arm -> {
+            Converted rows = convert(arm);
+            return rows.layout().columns().equals(arm.columns())
+                    ? rows.rel()
+                    : project(rows, arm.columns(), arm.columns()).rel();
+        });
+        return new Converted(arms.size() == 1 ? arms.getFirst() : LogicalUnion.create(arms, true), union.columns());
+    }
+}

@@ -1,0 +1,61 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.join.plan.Plan;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.bind.Binder;
+import io.cutline.sql.bind.Bound;
+import io.cutline.sql.parse.Parser;
+import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.Token;
+import io.cutline.sql.plan.Planner;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** A planned query, with what it takes to run it. Any number of sessions may share it. */
+record Compiled(
+        Statement.Mode mode,
+        Plan plan,
+        List<Column> columns,
+        List<Type> parameterTypes,
+        List<String> settings,
+        List<IndexInfo> indices) {
+    private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
+
+    /** The tokens must be those of a {@link Statement.Read}. */
+    static Compiled of(List<Token> tokens, List<Type> declared, ClusterState state) {
+        Statement.Read read = (Statement.Read) Parser.parse(tokens);
+        int mentioned = tokens.stream()
+                .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                .mapToInt(token -> Integer.parseInt(token.text()))
+                .max()
+                .orElse(0);
+        List<Type> undeclared = Collections.nCopies(Math.max(0, mentioned - declared.size()), Type.UNKNOWN);
+        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state);
+        return new Compiled(
+                read.mode(),
+                Planner.plan(bound.rows()),
+                read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
+                bound.parameterTypes(),
+                bound.settings(),
+                bound.indices());
+    }
+
+    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */
+    Optional<List<IndexInfo>> indicesIn(ClusterState state) {
+        List<IndexInfo> current = new ArrayList<>(indices.size());
+        for (IndexInfo then : indices) {
+            IndexInfo now = state.indices().get(then.name());
+            if (now == null || !now.uuid().equals(then.uuid()) || now.mapping().isNewerThan(then.mapping())) {
+                return Optional.empty();
+            }
+            current.add(now);
+        }
+        return Optional.of(current);
+    }
+}

@@ -1,0 +1,115 @@
+package io.cutline.sql.session;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.sql.parse.Token;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Gives queries their plans, from the node's cache if it can. Any thread may call it. */
+final class Compiler {
+    private static final int MAX_CACHED_PLANS = 2_000;
+    private static final int MAX_CACHED_TOKENS = 2_000;
+    private static final int MAX_CACHED_KEY_LENGTH = 32_000;
+    private static final int MAX_WAITING = 2_000;
+    private static final long STACK_BYTES = 64L << 20;
+
+    /** @param lifted the values of the parameters that stand for literals. Either all do or none */
+    record Planned(Compiled compiled, List<Expr.Literal> lifted) {
+        List<Type> parameterTypes() {
+            return lifted.isEmpty() ? compiled.parameterTypes() : List.of();
+        }
+    }
+
+    private final Catalog catalog;
+    private final Cache<String, Compiled> plans =
+            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PLANS).build();
+    /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
+    private final ThreadPoolExecutor planners;
+
+    Compiler(Catalog catalog) {
+        this.catalog = catalog;
+        int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+        this.planners = new ThreadPoolExecutor(
+                threads,
+                threads,
+                1,
+                TimeUnit.MINUTES,
+                new ArrayBlockingQueue<>(MAX_WAITING),
+                Thread.ofPlatform()
+                        .name("planner-", 0)
+                        .daemon()
+                        .stackSize(STACK_BYTES)
+                        .factory(),
+                (_, _) -> {
+                    throw ErrorCode.OVERLOADED.error(
+                            "more than ", MAX_WAITING, " statements are waiting to be planned");
+                });
+        planners.allowCoreThreadTimeOut(true);
+    }
+
+    /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
+    Planned compile(List<Token> tokens, List<Type> declared, Watch watch) {
+        ClusterState known = catalog.state();
+        try {
+            return compile(tokens, declared, known, watch);
+        } catch (CutlineException e) {
+            if (e.code() != ErrorCode.INDEX_NOT_FOUND && e.code() != ErrorCode.UNDEFINED_COLUMN) {
+                throw e;
+            }
+            return compile(tokens, declared, watch.await(catalog.sync().copy()), watch);
+        }
+    }
+
+    private Planned compile(List<Token> tokens, List<Type> declared, ClusterState state, Watch watch) {
+        boolean liftable = declared.isEmpty()
+                && tokens.size() <= MAX_CACHED_TOKENS
+                && tokens.stream().noneMatch(token -> token.kind() == Token.Kind.PARAMETER);
+        Optional<Planned> byShape = liftable ? byShape(tokens, state, watch) : Optional.empty();
+        return byShape.orElseGet(() -> plan(Shape.unlifted(tokens, declared), state, watch));
+    }
+
+    /** Empty on any failure: the query as written may be right, and if not it gives the better message. */
+    private Optional<Planned> byShape(List<Token> tokens, ClusterState state, Watch watch) {
+        try {
+            return Optional.of(plan(Shape.lifted(tokens), state, watch));
+        } catch (CutlineException e) {
+            if (e.code() == ErrorCode.TOO_COMPLEX) {
+                throw e;
+            }
+            watch.check();
+            return Optional.empty();
+        }
+    }
+
+    private Planned plan(Shape shape, ClusterState state, Watch watch) {
+        String key = shape.key();
+        Compiled compiled = plans.getIfPresent(key);
+        if (compiled == null || compiled.indicesIn(state).isEmpty()) {
+            compiled = watch.await(CompletableFuture.supplyAsync(() -> planAfresh(shape, state), planners));
+            if (shape.tokens().size() <= MAX_CACHED_TOKENS && key.length() <= MAX_CACHED_KEY_LENGTH) {
+                plans.put(key, compiled);
+            }
+        }
+        return new Planned(compiled, shape.values(compiled.parameterTypes()));
+    }
+
+    /** The limits on nesting each bound one step. Should several combine to beat them, the stack is the last. */
+    private static Compiled planAfresh(Shape shape, ClusterState state) {
+        try {
+            return Compiled.of(shape.tokens(), shape.declared(), state);
+        } catch (StackOverflowError _) {
+            throw ErrorCode.TOO_COMPLEX.error("the statement nests too deeply");
+        }
+    }
+}

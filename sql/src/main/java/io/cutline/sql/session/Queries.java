@@ -1,0 +1,148 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.join.Engine;
+import io.cutline.sql.Result;
+import io.cutline.sql.parse.Statement;
+import io.cutline.sql.session.Compiler.Planned;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Starts one session's queries, and keeps track of those that are open. */
+final class Queries implements QueryResult.Owner {
+    private final SqlService.Host host;
+    private final Settings settings;
+    private final Transaction transaction;
+    private final Set<QueryResult> open = new HashSet<>();
+    private volatile Watch active;
+
+    Queries(SqlService.Host host, Settings settings, Transaction transaction) {
+        this.host = host;
+        this.settings = settings;
+        this.transaction = transaction;
+    }
+
+    /** Starts the clock of a statement, which from now on is the one to cancel. */
+    Watch watch() {
+        active = new Watch(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
+        return active;
+    }
+
+    /** From any thread. */
+    void cancel() {
+        Watch watch = active;
+        if (watch != null) {
+            watch.cancel("user request");
+        }
+    }
+
+    /** The result takes over the watch. If this fails, closing that is up to the caller. */
+    Result start(PreparedQuery query, List<Object> values, Watch watch) {
+        Snapshot snapshot = snapshot(query, watch);
+        Compiled compiled = query.planned().compiled();
+        QueryResult result;
+        try {
+            Engine.Query run = bind(query.planned(), values, snapshot);
+            snapshot.report().ifPresent(settings::noteCut);
+            if (compiled.mode() == Statement.Mode.EXPLAIN) {
+                List<String> lines = host.engine().explain(run);
+                snapshot.close();
+                watch.close();
+                return TextResult.of("EXPLAIN", query.columns(), List.of(lines), snapshot.report());
+            }
+            result = new QueryResult(host.engine().start(run), compiled.columns(), snapshot, watch, this);
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
+        open.add(result);
+        return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
+    }
+
+    private static Result analyzed(QueryResult result) {
+        try (result) {
+            List<String> lines = result.analyze();
+            return new TextResult("EXPLAIN", result.columns(), List.of(lines), result.cut(), result.stats());
+        }
+    }
+
+    /**
+     * Takes a cut, and leaves the query with a plan that fits it. Waiting for a cut can bring news of its indices, and a
+     * cut may hold writes to a new field, so the plan is checked afterwards as well.
+     */
+    private Snapshot snapshot(PreparedQuery query, Watch watch) {
+        while (true) {
+            Optional<List<IndexInfo>> indices = indicesOf(query);
+            try {
+                if (indices.isPresent()) {
+                    Snapshot snapshot = transaction.snapshot(indices.get(), watch);
+                    if (indicesOf(query).isPresent()) {
+                        return snapshot;
+                    }
+                    snapshot.close();
+                }
+            } catch (CutlineException e) {
+                if (indicesOf(query).isPresent()) {
+                    throw e;
+                }
+            }
+            watch.check();
+            query.planAgain(watch);
+        }
+    }
+
+    private Optional<List<IndexInfo>> indicesOf(PreparedQuery query) {
+        return query.planned().compiled().indicesIn(host.catalog().state());
+    }
+
+    /** The parameters are laid out as {@code Bound} describes. */
+    private Engine.Query bind(Planned planned, List<Object> values, Snapshot snapshot) {
+        int needed = planned.parameterTypes().size();
+        if (values.size() != needed) {
+            throw ErrorCode.UNDEFINED_PARAMETER.error(
+                    "the statement has ", needed, " parameters, but was given ", values.size());
+        }
+        List<Expr.Literal> params = new ArrayList<>(planned.lifted());
+        for (int i = 0; i < values.size(); i++) {
+            params.add(new Expr.Literal(planned.parameterTypes().get(i), values.get(i)));
+        }
+        params.add(
+                new Expr.Literal(Type.TIMESTAMPTZ, ChronoUnit.MICROS.between(Instant.EPOCH, transaction.startTime())));
+        planned.compiled().settings().forEach(name -> params.add(new Expr.Literal(Type.TEXT, settings.get(name))));
+        Map<String, IndexInfo> indices = new HashMap<>();
+        snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
+        boolean cache = settings.get(Setting.CACHE).equals("on");
+        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache);
+    }
+
+    @Override
+    public void reading(Watch watch) {
+        transaction.requireNotFailed();
+        active = watch;
+    }
+
+    @Override
+    public void failed() {
+        transaction.fail();
+    }
+
+    @Override
+    public void closed(QueryResult result) {
+        open.remove(result);
+    }
+
+    void closeAll() {
+        List.copyOf(open).forEach(QueryResult::close);
+    }
+}

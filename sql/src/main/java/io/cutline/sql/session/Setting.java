@@ -1,0 +1,88 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/** The settings that mean something here, or that drivers expect to find. */
+enum Setting {
+    FRESHNESS("cutline.freshness", "refresh", Syntax.oneOf("refresh", "latest")),
+    MIN_CUT("cutline.min_cut", "0", Syntax::cutId),
+    MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
+    CACHE("cutline.cache", "on", Syntax::bool),
+    LAST_CUT("cutline.last_cut", "null", null),
+    VERSION("cutline.version", "PostgreSQL 15.0 (Cutline)", null),
+    STATEMENT_TIMEOUT("statement_timeout", "5min", Syntax::duration),
+    DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Syntax::isolation),
+    TRANSACTION_ISOLATION("transaction_isolation", "read committed", Syntax::isolation),
+    TRANSACTION_READ_ONLY("transaction_read_only", "off", Syntax::bool),
+    SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+    EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.supported("[123]", null)),
+    SERVER_VERSION_NUM("server_version_num", "150000", null),
+    MAX_IDENTIFIER_LENGTH("max_identifier_length", "255", null),
+    LC_COLLATE("lc_collate", "C", null),
+    LC_CTYPE("lc_ctype", "C", null),
+
+    // From here on they are reported to the client whenever they change.
+    APPLICATION_NAME("application_name", "", UnaryOperator.identity()),
+    CLIENT_ENCODING("client_encoding", "UTF8", Syntax.supported("utf-?8|unicode|sql_ascii", "UTF8")),
+    DATE_STYLE("DateStyle", "ISO, MDY", Syntax.supported("(iso|mdy|us)(, *(iso|mdy|us))?", "ISO, MDY")),
+    DEFAULT_READ_ONLY("default_transaction_read_only", "off", Syntax::bool),
+    IN_HOT_STANDBY("in_hot_standby", "off", null),
+    INTEGER_DATETIMES("integer_datetimes", "on", null),
+    INTERVAL_STYLE("IntervalStyle", "postgres", Syntax.supported("postgres", "postgres")),
+    IS_SUPERUSER("is_superuser", "off", null),
+    SERVER_ENCODING("server_encoding", "UTF8", null),
+    SERVER_VERSION("server_version", "15.0", null),
+    SESSION_AUTHORIZATION("session_authorization", "cutline", null),
+    STANDARD_STRINGS("standard_conforming_strings", "on", Syntax.supported("on|true", "on")),
+    TIME_ZONE(
+            "TimeZone", "UTC", Syntax.supported("(etc/)?(utc|uct|gmt|zulu|universal)|(utc|gmt)?[-+]?00?(:00)?", "UTC"));
+
+    private static final Map<String, Setting> BY_KEY =
+            Arrays.stream(values()).collect(Collectors.toMap(setting -> setting.key, setting -> setting));
+
+    final String spelling;
+    /** The name in lower case. */
+    final String key;
+
+    final String initial;
+    /** Gives a value's canonical form. Null for a setting that cannot be changed. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final UnaryOperator<String> syntax;
+
+    Setting(String spelling, String initial, UnaryOperator<String> syntax) {
+        this.spelling = spelling;
+        this.key = spelling.toLowerCase(Locale.ROOT);
+        this.initial = initial;
+        this.syntax = syntax;
+    }
+
+    static Optional<Setting> named(String name) {
+        return Optional.ofNullable(BY_KEY.get(name.toLowerCase(Locale.ROOT)));
+    }
+
+    static String spelling(String name) {
+        return named(name).map(setting -> setting.spelling).orElse(name);
+    }
+
+    boolean isReported() {
+        return compareTo(APPLICATION_NAME) >= 0;
+    }
+
+    String canonical(String value) {
+        if (syntax == null) {
+            throw ErrorCode.FIXED_SETTING.error("parameter \"", spelling, "\" cannot be changed");
+        }
+        try {
+            return syntax.apply(value);
+        } catch (CutlineException e) {
+            throw e.code().error("invalid value for parameter \"", spelling, "\": \"", value, "\": ", e.getMessage());
+        }
+    }
+}

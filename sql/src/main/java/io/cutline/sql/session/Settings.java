@@ -1,0 +1,138 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.sql.CutReport;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** One session's settings. As in PostgreSQL, a rollback undoes SET, and the end of a transaction undoes SET LOCAL. */
+final class Settings {
+    private static final int MAX_SETTINGS = 1_000;
+    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([^= ]+)=((?:\\\\.|[^ ])*+)");
+
+    /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
+    private static final Pattern INERT = Pattern.compile(
+            "(?!cutline\\.).+\\..+|enable_.+|lc_.+|log_.+|jit.*|.+_cost|.+_mem|.+_timeout|.+_collapse_limit|max_parallel_.+"
+                    + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
+                    + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
+
+    /** Each by key, and each overriding the one before it. */
+    private final Map<String, String> startup = new HashMap<>();
+
+    private Map<String, String> session = new HashMap<>();
+    private final Map<String, String> local = new HashMap<>();
+
+    private Map<String, String> beforeTransaction = Map.of();
+    private Map<String, String> reported;
+    private Optional<CutReport> lastCut = Optional.empty();
+
+    Settings(Map<String, String> sent) {
+        for (Matcher option = OPTION.matcher(sent.getOrDefault("options", "")); option.find(); ) {
+            set(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"), false);
+        }
+        sent.forEach((name, value) -> {
+            switch (name.toLowerCase(Locale.ROOT)) {
+                case "user" -> session.put(Setting.SESSION_AUTHORIZATION.key, value);
+                // Drivers send their machine's zone unasked. The reply tells them that ours is UTC.
+                case "options", "database", "replication", "timezone" -> {}
+                default -> set(name, value, false);
+            }
+        });
+        startup.putAll(session);
+        session.clear();
+    }
+
+    String get(Setting setting) {
+        String value = lookUp(setting.key);
+        return value != null
+                ? value
+                : switch (setting) {
+                    case TRANSACTION_ISOLATION -> get(Setting.DEFAULT_ISOLATION);
+                    case TRANSACTION_READ_ONLY -> get(Setting.DEFAULT_READ_ONLY);
+                    case LAST_CUT -> lastCut.map(cut -> cut.toJson(true)).orElse(setting.initial);
+                    default -> setting.initial;
+                };
+    }
+
+    String get(String name) {
+        return Setting.named(name)
+                .map(this::get)
+                .or(() -> Optional.ofNullable(lookUp(name.toLowerCase(Locale.ROOT))))
+                .orElseThrow(() -> unknown(name));
+    }
+
+    Duration duration(Setting setting) {
+        return Duration.ofMillis(Syntax.millis(get(setting)));
+    }
+
+    private String lookUp(String key) {
+        return local.getOrDefault(key, session.getOrDefault(key, startup.get(key)));
+    }
+
+    /** A null value stands for the one that the session began with. */
+    void set(String name, String value, boolean isLocal) {
+        String key = name.toLowerCase(Locale.ROOT);
+        Optional<Setting> known = Setting.named(key);
+        if (known.isEmpty() && (key.length() > 255 || !INERT.matcher(key).matches())) {
+            throw unknown(name);
+        } else if (session.size() + local.size() >= MAX_SETTINGS && lookUp(key) == null) {
+            throw ErrorCode.TOO_LARGE.error("a session can have at most ", MAX_SETTINGS, " settings");
+        }
+        String given = value != null
+                ? value
+                : startup.getOrDefault(
+                        key, known.map(setting -> setting.initial).orElse(""));
+        String canonical = known.map(setting -> setting.canonical(given)).orElse(given);
+        local.remove(key);
+        (isLocal ? local : session).put(key, canonical);
+        reported = null;
+    }
+
+    void resetAll() {
+        session.clear();
+        local.keySet().removeIf(key -> !key.startsWith("transaction_"));
+        reported = null;
+    }
+
+    void noteCut(CutReport cut) {
+        lastCut = Optional.of(cut);
+    }
+
+    void begin() {
+        beforeTransaction = Map.copyOf(session);
+        local.put(Setting.TRANSACTION_ISOLATION.key, get(Setting.DEFAULT_ISOLATION));
+    }
+
+    void end(boolean committed) {
+        session = committed ? session : new HashMap<>(beforeTransaction);
+        local.clear();
+        reported = null;
+    }
+
+    Map<String, String> reported() {
+        if (reported == null) {
+            reported = bySpelling(Setting::isReported);
+        }
+        return reported;
+    }
+
+    Map<String, String> bySpelling(Predicate<Setting> wanted) {
+        Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        Arrays.stream(Setting.values()).filter(wanted).forEach(setting -> values.put(setting.spelling, get(setting)));
+        return Collections.unmodifiableMap(values);
+    }
+
+    private static CutlineException unknown(String name) {
+        return ErrorCode.UNDEFINED_SETTING.error("unrecognized configuration parameter \"", name, '"');
+    }
+}

@@ -1,0 +1,79 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.parse.Token;
+import io.cutline.sql.parse.Token.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A query with parameters in place of the literals that dashboards vary, so that one plan serves them all.
+ *
+ * <p>A number's parameter is declared with the number's type, and a string's is inferred just as the string's would be. So
+ * the meaning can change only where a literal is no expression ({@code ORDER BY 1}), where it is typed more than once
+ * ({@code '1' BETWEEN a AND b}), or where two must be equal ({@code SELECT a = 1 GROUP BY a = 1}). The first two are never
+ * lifted, and the third fails to bind, after which the query is planned as written.
+ *
+ * @param literals what the parameters stand for
+ */
+record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals) {
+    private static final Set<String> BEFORE = Set.of(
+            "=", "<>", "<", "<=", ">", ">=", "like", "ilike", "between", "and", "date", "timestamp", "timestamptz");
+    private static final Set<String> NOT_AFTER = Set.of("between", "in", "not");
+    private static final Set<String> LISTS = Set.of("in", "match");
+
+    /** The query as it is. */
+    static Shape unlifted(List<Token> tokens, List<Type> declared) {
+        return new Shape(tokens, declared, List.of());
+    }
+
+    /** The query must have no parameters of its own. */
+    static Shape lifted(List<Token> written) {
+        List<Token> tokens = new ArrayList<>(written);
+        List<Expr.Literal> literals = new ArrayList<>();
+        boolean inList = false;
+        for (int i = 1; i < tokens.size() - 1; i++) {
+            Token before = written.get(i - 1);
+            Token token = written.get(i);
+            if (token.is("(") || token.is(")") || token.is("select")) {
+                inList = token.is("(") && before.isIn(LISTS);
+            } else if ((token.kind() == Kind.STRING || token.kind() == Kind.NUMBER)
+                    && (before.isIn(BEFORE) || (inList && (before.is("(") || before.is(","))))
+                    && !written.get(i + 1).isIn(NOT_AFTER)) {
+                literals.add((Expr.Literal)
+                        (token.kind() == Kind.STRING ? Typing.string(token.text()) : Typing.number(token.text())));
+                tokens.set(i, new Token(Kind.PARAMETER, Integer.toString(literals.size()), token.at()));
+            }
+        }
+        return new Shape(tokens, Lists.map(literals, Expr::type), literals);
+    }
+
+    /** Equal for shapes that mean the same, whatever their blanks, comments and case. */
+    String key() {
+        StringBuilder key = new StringBuilder(512).append(declared);
+        for (Token token : tokens.subList(0, tokens.size() - 1)) {
+            key.append((char) ('a' + token.kind().ordinal()))
+                    .append(token.text().length())
+                    .append(':')
+                    .append(token.text());
+        }
+        return key.toString();
+    }
+
+    /** The literals, each as the type that its parameter was given. */
+    List<Expr.Literal> values(List<Type> types) {
+        List<Expr.Literal> values = new ArrayList<>(literals);
+        for (int i = 0; i < values.size(); i++) {
+            if (values.get(i).type() == Type.UNKNOWN) {
+                values.set(i, new Expr.Literal(types.get(i), TextFormat.parse(types.get(i), (String)
+                        values.get(i).value())));
+            }
+        }
+        return values;
+    }
+}

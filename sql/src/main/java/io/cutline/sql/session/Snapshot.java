@@ -1,0 +1,33 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cut.Cut;
+import io.cutline.cut.CutLease;
+import io.cutline.sql.CutReport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What one statement reads at. The cut stays readable until this is closed.
+ *
+ * @param report empty if the statement names no index
+ */
+record Snapshot(Optional<CutReport> report, Runnable release) implements AutoCloseable {
+    static final Snapshot NONE = new Snapshot(Optional.empty(), () -> {});
+
+    private static final Cut NO_CUT = new Cut(0, Map.of());
+
+    Snapshot(CutLease lease, List<IndexInfo> indices, Runnable release) {
+        this(Optional.of(new CutReport(lease.cut(), lease.ageMillis(), indices)), release);
+    }
+
+    Cut cut() {
+        return report.map(CutReport::cut).orElse(NO_CUT);
+    }
+
+    @Override
+    public void close() {
+        release.run();
+    }
+}

@@ -1,0 +1,58 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.cut.Cuts;
+import io.cutline.join.Engine;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import io.cutline.sql.parse.Lexer;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/** SQL for one node. It holds no resource but idle threads, which end by themselves. */
+public final class SqlService implements Sessions {
+    /** What a node's sessions share. */
+    record Host(
+            Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock, Compiler compiler) {}
+
+    private static final int WARM_UP_ROUNDS = 100;
+
+    /** Between them they reach most of the planner. */
+    private static final List<String> WARM_UP_QUERIES = List.of(
+            "SELECT a._id, b.k FROM t a, t b WHERE a.k = b.k AND b.x >= 1.5 AND a.n = 1 ORDER BY a.at DESC, 1 LIMIT 5",
+            "SELECT b.k, count(*), sum(a.n) FROM t a LEFT JOIN t b USING (n) WHERE a.at > '2020-01-01' GROUP BY 1 HAVING b.k > ''",
+            "SELECT (SELECT max(x) FROM t WHERE n = a.n) FROM t a WHERE k NOT IN (SELECT k FROM t) UNION SELECT 1 ORDER BY 1");
+
+    private final Host host;
+
+    public SqlService(Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock) {
+        this.host = new Host(catalog, cuts, engine, scheduler, clock, new Compiler(catalog));
+    }
+
+    @Override
+    public Session open(Map<String, String> startup) {
+        return new SqlSession(host, new Settings(startup));
+    }
+
+    /** Plans some queries over an imaginary index, so that no client waits for Calcite to load. Takes a second or two. */
+    public void warmUp() {
+        Mapping mapping = new Mapping(List.of(
+                new Mapping.Field("k", FieldType.KEYWORD),
+                new Mapping.Field("n", FieldType.LONG),
+                new Mapping.Field("x", FieldType.DOUBLE),
+                new Mapping.Field("at", FieldType.DATE)));
+        IndexInfo index = new IndexInfo("t", new UUID(0, 0), 0, true, IndexSettings.DEFAULT, mapping, List.of());
+        ClusterState state = new ClusterState(0, Map.of(), Map.of(index.name(), index));
+        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
+            WARM_UP_QUERIES.forEach(query -> Compiled.of(Lexer.statements(query).getFirst(), List.of(), state));
+        }
+    }
+}

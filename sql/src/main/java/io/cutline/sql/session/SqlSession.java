@@ -1,0 +1,231 @@
+package io.cutline.sql.session;
+
+import com.google.common.collect.Iterators;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.parse.Lexer;
+import io.cutline.sql.parse.Parser;
+import io.cutline.sql.parse.Statement;
+import io.cutline.sql.parse.Token;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A session: it sends each statement to where it belongs, and runs the commands itself. */
+final class SqlSession implements Session {
+    private static final int MAX_NAMED_STATEMENTS = 10_000;
+
+    private final Compiler compiler;
+    private final Settings settings;
+    private final Transaction transaction;
+    private final Queries queries;
+    private final Map<String, Prepared> named = new HashMap<>();
+
+    SqlSession(SqlService.Host host, Settings settings) {
+        this.compiler = host.compiler();
+        this.settings = settings;
+        this.transaction = new Transaction(host, settings);
+        this.queries = new Queries(host, settings, transaction);
+    }
+
+    @Override
+    public Iterator<Result> run(String text) {
+        List<List<Token>> statements = guarded(() -> {
+            List<List<Token>> all = Lexer.statements(text);
+            if (all.size() > 1) {
+                // A syntax error anywhere keeps them all from running.
+                all.forEach(Parser::parse);
+            }
+            return all;
+        });
+        return Iterators.transform(statements.iterator(), tokens -> guarded(() -> run(tokens)));
+    }
+
+    private Result run(List<Token> tokens) {
+        if (!Parser.startsQuery(tokens)) {
+            return command(parseCommand(tokens, List.of()));
+        }
+        return started(
+                watch -> queries.start(new PreparedQuery(compiler, tokens, List.of(), false, watch), List.of(), watch));
+    }
+
+    @Override
+    public Prepared prepare(String text, List<Type> declared) {
+        return guarded(() -> {
+            List<List<Token>> statements = Lexer.statements(text);
+            List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
+            if (statements.size() > 1) {
+                throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
+            } else if (statements.isEmpty()) {
+                return new PreparedCommand(new Statement.Empty(), List.of());
+            } else if (!Parser.startsQuery(statements.getFirst())) {
+                return parseCommand(statements.getFirst(), types);
+            }
+            transaction.requireNotFailed();
+            try (Watch watch = queries.watch()) {
+                return new PreparedQuery(compiler, statements.getFirst(), types, true, watch);
+            }
+        });
+    }
+
+    private static PreparedCommand parseCommand(List<Token> tokens, List<Type> declared) {
+        List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
+        return new PreparedCommand((Statement.Command) Parser.parse(tokens), types);
+    }
+
+    @Override
+    public Result execute(Prepared statement, List<Object> values) {
+        return guarded(() -> statement instanceof PreparedQuery query
+                ? started(watch -> queries.start(query, values, watch))
+                : command((PreparedCommand) statement));
+    }
+
+    private Result started(Function<Watch, Result> query) {
+        transaction.requireNotFailed();
+        Watch watch = queries.watch();
+        try {
+            return query.apply(watch);
+        } catch (RuntimeException e) {
+            watch.close();
+            throw e;
+        }
+    }
+
+    private Result command(PreparedCommand prepared) {
+        if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
+            transaction.requireNotFailed();
+        }
+        return switch (prepared.command()) {
+            case Statement.Empty _ -> TextResult.done("");
+            case Statement.Assign assign -> assign("SET", List.of(assign));
+            case Statement.SetModes set -> assign("SET", set.modes());
+            case Statement.Reset(String name)
+            when name != null -> assign("RESET", List.of(new Statement.Assign(name, null, false)));
+            case Statement.Reset _ -> {
+                settings.resetAll();
+                yield TextResult.done("RESET");
+            }
+            case Statement.Show show -> shown(prepared, List.of(List.of(settings.get(show.name()))));
+            case Statement.ShowAll _ -> {
+                Map<String, String> all = settings.bySpelling(_ -> true);
+                yield shown(prepared, List.of(List.copyOf(all.keySet()), List.copyOf(all.values())));
+            }
+            case Statement.Begin begin -> {
+                transaction.begin();
+                yield assign(begin.tag(), begin.modes());
+            }
+            case Statement.End end -> TextResult.done(transaction.end(end.commit()) ? "COMMIT" : "ROLLBACK");
+            case Statement.Deallocate deallocate -> deallocate(deallocate.name());
+            case Statement.Discard discard -> discard(discard.what());
+        };
+    }
+
+    private Result assign(String tag, List<Statement.Assign> assignments) {
+        assignments.forEach(transaction::assign);
+        return TextResult.done(tag);
+    }
+
+    private static Result shown(Prepared show, List<List<String>> values) {
+        return TextResult.of("SHOW", show.columns(), values, Optional.empty());
+    }
+
+    private Result deallocate(String name) {
+        if (name == null) {
+            named.keySet().removeIf(other -> !other.isEmpty());
+            return TextResult.done("DEALLOCATE ALL");
+        }
+        recall(name);
+        forget(name);
+        return TextResult.done("DEALLOCATE");
+    }
+
+    private Result discard(String what) {
+        if (what.equals("ALL")) {
+            if (status() != Status.IDLE) {
+                throw ErrorCode.ACTIVE_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block");
+            }
+            deallocate(null);
+            settings.resetAll();
+        }
+        return TextResult.done("DISCARD " + what);
+    }
+
+    @Override
+    public void remember(String name, Prepared statement) {
+        if (!name.isEmpty() && named.containsKey(name)) {
+            throw aborting(ErrorCode.DUPLICATE_STATEMENT.error("prepared statement \"", name, "\" already exists"));
+        } else if (!name.isEmpty() && named.size() >= MAX_NAMED_STATEMENTS) {
+            throw aborting(
+                    ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
+        }
+        named.put(name, statement);
+    }
+
+    @Override
+    public Prepared recall(String name) {
+        Prepared statement = named.get(name);
+        if (statement == null) {
+            throw aborting(ErrorCode.UNDEFINED_STATEMENT.error("prepared statement \"", name, "\" does not exist"));
+        }
+        return statement;
+    }
+
+    @Override
+    public void forget(String name) {
+        named.remove(name);
+    }
+
+    @Override
+    public void set(String name, String value) {
+        execute(new PreparedCommand(new Statement.Assign(name, value, false), List.of()), List.of())
+                .close();
+    }
+
+    @Override
+    public Map<String, String> reportedSettings() {
+        return settings.reported();
+    }
+
+    @Override
+    public Status status() {
+        return transaction.status();
+    }
+
+    @Override
+    public void fail() {
+        transaction.fail();
+    }
+
+    @Override
+    public void cancel() {
+        queries.cancel();
+    }
+
+    @Override
+    public void close() {
+        queries.closeAll();
+        transaction.end(false);
+    }
+
+    private <T> T guarded(Supplier<T> step) {
+        try {
+            return step.get();
+        } catch (RuntimeException e) {
+            throw aborting(CutlineException.of(e));
+        }
+    }
+
+    private CutlineException aborting(CutlineException failure) {
+        transaction.fail();
+        return failure;
+    }
+}

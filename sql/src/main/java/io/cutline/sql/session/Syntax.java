@@ -1,0 +1,81 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.ErrorCode;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The values that settings take. Each method gives a value's canonical form, or fails and says what it expected. */
+final class Syntax {
+    private static final Pattern DURATION = Pattern.compile(" *([0-9]{1,12}(?:\\.[0-9]{0,6})?) *(d|h|min|s|ms|) *");
+    private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "");
+    private static final long[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1_000, 1, 1};
+
+    private Syntax() {}
+
+    static UnaryOperator<String> oneOf(String... choices) {
+        return value -> Arrays.stream(choices)
+                .filter(value::equalsIgnoreCase)
+                .findFirst()
+                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error("expected one of ", String.join(", ", choices)));
+    }
+
+    /**
+     * For a setting whose other values would change results.
+     *
+     * @param canonical null to keep the value as it is
+     */
+    static UnaryOperator<String> supported(String pattern, String canonical) {
+        Pattern allowed = Pattern.compile(pattern, Pattern.CASE_INSENSITIVE);
+        return value -> {
+            if (!allowed.matcher(value).matches()) {
+                throw ErrorCode.UNSUPPORTED.error("only the default is supported");
+            }
+            return canonical == null ? value : canonical;
+        };
+    }
+
+    static String isolation(String value) {
+        return oneOf("read uncommitted", "read committed", "repeatable read", "serializable")
+                .apply(value);
+    }
+
+    static String bool(String value) {
+        return switch (value.toLowerCase(Locale.ROOT)) {
+            case "on", "true", "t", "yes", "y", "1" -> "on";
+            case "off", "false", "f", "no", "n", "0" -> "off";
+            default -> throw ErrorCode.BAD_REQUEST.error("expected on or off");
+        };
+    }
+
+    static String cutId(String value) {
+        if (!value.matches("[0-9]{0,19}") || new BigInteger("0" + value).bitLength() >= Long.SIZE) {
+            throw ErrorCode.BAD_REQUEST.error("expected the id of a cut");
+        }
+        return value.isEmpty() ? "0" : value;
+    }
+
+    /** In the largest unit that holds it exactly. */
+    static String duration(String value) {
+        long millis = millis(value);
+        int unit = 0;
+        while (millis % UNIT_MILLIS[unit] != 0) {
+            unit++;
+        }
+        return millis == 0 ? "0" : millis / UNIT_MILLIS[unit] + UNITS.get(unit);
+    }
+
+    static long millis(String value) {
+        Matcher parts = DURATION.matcher(value);
+        double millis =
+                parts.matches() ? Double.parseDouble(parts.group(1)) * UNIT_MILLIS[UNITS.indexOf(parts.group(2))] : -1;
+        if (millis < 0 || millis > Integer.MAX_VALUE) {
+            throw ErrorCode.BAD_REQUEST.error("expected a time of up to 24 days, such as 500ms, 30s or 5min");
+        }
+        return Math.round(millis);
+    }
+}

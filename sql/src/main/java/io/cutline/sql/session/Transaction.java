@@ -1,0 +1,114 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.cut.CutLease;
+import io.cutline.cut.Cuts;
+import io.cutline.sql.Session;
+import io.cutline.sql.parse.Statement;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+
+/** A session's transaction, and the cuts that it reads at. Outside BEGIN, each statement is a transaction of its own. */
+final class Transaction {
+    private final SqlService.Host host;
+    private final Settings settings;
+    private Session.Status status = Session.Status.IDLE;
+    private Instant began;
+    private boolean hasQueried;
+    private HeldCut held;
+    private long newestCut;
+
+    Transaction(SqlService.Host host, Settings settings) {
+        this.host = host;
+        this.settings = settings;
+    }
+
+    Session.Status status() {
+        return status;
+    }
+
+    /** A second BEGIN changes nothing. */
+    void begin() {
+        if (status == Session.Status.IDLE) {
+            status = Session.Status.IN_TRANSACTION;
+            began = host.clock().instant();
+            hasQueried = false;
+            settings.begin();
+        }
+    }
+
+    /** Returns whether it committed, which a failed one cannot. */
+    boolean end(boolean commit) {
+        boolean committed = commit && status != Session.Status.FAILED;
+        if (status != Session.Status.IDLE) {
+            settings.end(committed);
+        }
+        status = Session.Status.IDLE;
+        dropCut();
+        return committed;
+    }
+
+    void fail() {
+        if (status == Session.Status.IN_TRANSACTION) {
+            status = Session.Status.FAILED;
+            dropCut();
+        }
+    }
+
+    void requireNotFailed() {
+        if (status == Session.Status.FAILED) {
+            throw ErrorCode.IN_FAILED_TRANSACTION.error(
+                    "current transaction is aborted, commands ignored until end of transaction block");
+        }
+    }
+
+    /** Changes a setting. The isolation level is fixed once a query has relied on it. */
+    void assign(Statement.Assign assign) {
+        boolean ofTransaction = assign.name().toLowerCase(Locale.ROOT).startsWith("transaction_");
+        if (status == Session.Status.IDLE && (assign.local() || ofTransaction)) {
+            return;
+        }
+        String isolation = settings.get(Setting.TRANSACTION_ISOLATION);
+        settings.set(assign.name(), assign.value(), assign.local() || ofTransaction);
+        if (ofTransaction && hasQueried && !isolation.equals(settings.get(Setting.TRANSACTION_ISOLATION))) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query");
+        }
+    }
+
+    /** The value of {@code now()}. */
+    Instant startTime() {
+        return status == Session.Status.IDLE ? host.clock().instant() : began;
+    }
+
+    /** A cut that covers these indices, and is no older than any that the connection has read. */
+    Snapshot snapshot(List<IndexInfo> indices, Watch watch) {
+        hasQueried = true;
+        if (indices.isEmpty()) {
+            return Snapshot.NONE;
+        }
+        Cuts.Wanted wanted = new Cuts.Wanted(
+                indices,
+                Math.max(newestCut, Long.parseLong(settings.get(Setting.MIN_CUT))),
+                settings.get(Setting.FRESHNESS).equals("latest"),
+                settings.duration(Setting.MAX_STALENESS));
+        if (held == null) {
+            CutLease lease = watch.await(host.cuts().acquire(wanted));
+            newestCut = lease.cut().id();
+            if (status == Session.Status.IDLE
+                    || settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ")) {
+                return new Snapshot(lease, indices, lease::close);
+            }
+            held = new HeldCut(lease, host.scheduler());
+        }
+        return held.read(wanted);
+    }
+
+    private void dropCut() {
+        if (held != null) {
+            held.close();
+            held = null;
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Ends one statement early, when its client cancels it or its time runs out. */
+final class Watch implements AutoCloseable {
+    private final Optional<Scheduler.Timer> timer;
+    private CutlineException reason;
+    private Consumer<CutlineException> stop = _ -> {};
+
+    /** @param timeout zero for none */
+    Watch(Scheduler scheduler, Duration timeout) {
+        this.timer = timeout.isZero()
+                ? Optional.empty()
+                : Optional.of(scheduler.schedule(timeout, () -> cancel("statement timeout (statement_timeout)")));
+    }
+
+    /** From any thread. */
+    void cancel(String cause) {
+        CutlineException cancelled = ErrorCode.CANCELLED.error("canceling statement due to ", cause);
+        Consumer<CutlineException> stopNow;
+        synchronized (this) {
+            reason = cancelled;
+            stopNow = stop;
+        }
+        stopNow.accept(cancelled);
+    }
+
+    /** Says how to stop the statement from now on. If it is already cancelled, that is done at once. */
+    void onCancel(Consumer<CutlineException> action) {
+        CutlineException already;
+        synchronized (this) {
+            stop = action;
+            already = reason;
+        }
+        if (already != null) {
+            action.accept(already);
+        }
+    }
+
+    synchronized void check() {
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
+    /** Cancels the future if the statement is cancelled. A value that came first is returned, so that it cannot leak. */
+    <T> T await(CompletableFuture<T> future) {
+        onCancel(_ -> future.cancel(false));
+        try {
+            return future.join();
+        } catch (CompletionException | CancellationException e) {
+            check();
+            throw CutlineException.of(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.ifPresent(Scheduler.Timer::cancel);
+        onCancel(_ -> {});
+    }
+}
