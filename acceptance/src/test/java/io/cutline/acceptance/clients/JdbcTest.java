@@ -22,7 +22,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.postgresql.PGConnection;
-import org.postgresql.util.PGInterval;
 import org.postgresql.util.PSQLException;
 
 @ExtendWith(SharedCluster.class)
@@ -56,21 +55,23 @@ class JdbcTest {
                 "it's é😀",
                 LocalDate.of(1969, 12, 31),
                 LocalDateTime.of(2024, 2, 29, 1, 2, 3, 456_789_000),
-                OffsetDateTime.parse("1999-12-31T23:59:59.5Z"),
-                new PGInterval(1, 2, 3, 4, 5, 6));
-        try (var statement = connection.prepareStatement("SELECT " + "?, ".repeat(values.size()) + "?, ?")) {
+                OffsetDateTime.parse("1999-12-31T23:59:59.5Z"));
+        try (var statement =
+                connection.prepareStatement("SELECT " + "?, ".repeat(values.size()) + "?, ?, ?::interval")) {
             for (int run = 0; run < 8; run++) {
                 for (int i = 0; i < values.size(); i++) {
                     statement.setObject(i + 1, values.get(i));
                 }
                 statement.setFloat(values.size() + 1, 1.5f);
                 statement.setNull(values.size() + 2, Types.INTEGER);
+                statement.setString(values.size() + 3, "14 months 25 hours");
                 ResultSet row = firstRow(statement.executeQuery());
                 for (int i = 0; i < values.size(); i++) {
                     assertThat(row.getObject(i + 1, values.get(i).getClass())).isEqualTo(values.get(i));
                 }
                 assertThat(row.getFloat(values.size() + 1)).isEqualTo(1.5f);
                 assertThat(row.getObject(values.size() + 2)).isNull();
+                assertThat(row.getString(values.size() + 3)).isEqualTo("1 year 2 mons 25:00:00");
             }
         }
     }
