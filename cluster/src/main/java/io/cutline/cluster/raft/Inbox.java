@@ -3,6 +3,9 @@ package io.cutline.cluster.raft;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import java.util.OptionalLong;
+import java.util.Optional;
+import java.io.IOException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -40,8 +43,20 @@ final class Inbox {
             requireFollower(append.term());
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             return new Calls.AppendReply.Answered(
-                    run.get().server().appendEntries(request).toByteArray());
+synced(run.get().server().appendEntriesAsync(request)).toByteArray());
         });
+    }
+
+    /** When a sync fails, Ratis fails the last entry of the batch and leaves the others waiting for ever. */
+    private <T> T synced(Future<T> append) throws IOException {
+        Optional<T> reply = Optional.empty();
+        while (reply.isEmpty()) {
+            if (!run.get().isAlive()) {
+                throw ErrorCode.UNAVAILABLE.error("Ratis has stopped");
+            }
+            reply = Futures.poll(append, wiring.settings().heartbeat());
+        }
+        return reply.get();
     }
 
     /** A slow disk must not look like a broken link. */
@@ -96,10 +111,9 @@ final class Inbox {
         var _ = run.get(); // Refuses if the copy has stopped.
         try {
             return task.call();
-        } catch (CutlineException | ServerNotReadyException refusal) {
-            throw refusal;
         } catch (Exception e) {
-            wiring.fail().accept(e);
+ if (!(e instanceof CutlineException || e instanceof ServerNotReadyException || e.getCause() instanceof ServerNotReadyException)) {
+            wiring.fail().accept(e);}
             throw e;
         }
     }

@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Elections, entries, term checks and snapshots, on real Ratis. */
+@Execution(ExecutionMode.CONCURRENT)
 class ReplicationTest {
     @TempDir
     Path folder;
@@ -128,7 +131,7 @@ class ReplicationTest {
     }
 
     @Test
-    void aLaggingCopyInstallsASnapshotEvenIfTheQuorumNeedsIt() throws IOException {
+    void aLaggingCopyInstallsASnapshotAndCanThenLead() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
             group.leader("a");

@@ -50,7 +50,7 @@ final class TestGroup implements AutoCloseable {
         final ThreadScheduler scheduler;
         final RatisHost host;
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
-        final Map<String, AtomicInteger> calls = new ConcurrentHashMap<>();
+        
         volatile ListMachine machine;
         volatile RaftCopy copy;
 
@@ -68,7 +68,7 @@ final class TestGroup implements AutoCloseable {
         /** A cut link loses requests one way and replies the other, in silence. */
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-            calls.computeIfAbsent(rpc.name(), _ -> new AtomicInteger()).incrementAndGet();
+            
             CompletableFuture<R> reply = new CompletableFuture<>();
             if (!cutLinks.contains(List.of(self(), node))) {
                 network.call(node, rpc, request, timeout).whenComplete((value, failure) -> {
@@ -146,7 +146,9 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    Node node(String name) {
+    UUID id() {return id;}
+
+Node node(String name) {
         return nodes.get(name);
     }
 
@@ -238,7 +240,14 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    /** Writes enough to fill several files, makes it durable, and waits until the start of each log has gone. */
+    /** Submits without waiting, so that the entries travel and are synced in batches. */
+void writeAtOnce(int count) {
+Node leader = leader();
+for (int i = 0; i < count; i++) {
+leader.copy.submit(leader.term(), String.valueOf(attempts.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
+}}
+
+/** Writes enough to fill several files, makes it durable, and waits until the start of each log has gone. */
     void writeAndTruncate() throws IOException {
         write(12, 8 << 10);
         Map<String, Long> starts = new HashMap<>();
@@ -266,9 +275,7 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    void forgetAcknowledged() {
-        acknowledged.clear();
-    }
+    
 
     @Override
     public void close() {

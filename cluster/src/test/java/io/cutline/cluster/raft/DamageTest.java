@@ -1,0 +1,148 @@
+package io.cutline.cluster.raft;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.util.UUID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.cutline.cluster.raft.TestGroup.eventually;
+
+import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.TestGroup.Node;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Errors from the disk and the machine, and files that are not as they were left. */
+@Execution(ExecutionMode.CONCURRENT)
+class DamageTest {
+    @TempDir
+    Path folder;
+
+    private static void flip(Path file, long offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[Math.toIntExact(offset)] ^= 1;
+        Files.write(file, bytes);
+    }
+
+    @Test
+    void aMachineThatThrowsFailsItsCopyAloneAndLosesNothing() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            Node leader = group.leader("a");
+            leader.machine.broken = true;
+            assertThat(group.tryWrite(10)).isFalse();
+            eventually().until(() -> !leader.failures.isEmpty());
+            assertThat(leader.role()).isEqualTo(Role.FAILED);
+            assertThat(leader.failures).singleElement().extracting(Throwable::getMessage).isEqualTo("No space left on device");
+            group.write(3, 10);
+            group.stop("a");
+            group.start("a");
+            group.assertWhole();
+        }
+    }
+
+    /** A file in the place of the log's folder makes every later write to it fail. */
+    @Test
+    void aLogThatCannotBeWrittenFailsItsCopyAsLeaderOrFollower() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            for (String name : List.of("a", "b")) {
+                group.assertWhole();
+                group.leader("a");
+                Node victim = group.node(name);
+                Path log = group.log(name).segments().getFirst().file().getParent();
+                Path aside = Files.move(log, log.resolveSibling("aside"));
+                Files.createFile(log);
+group.writeAtOnce(50);
+group.write(5, 8 << 10);
+                eventually().until(() -> victim.role() == Role.FAILED && victim.failures.size() == 1);
+                group.stop(name);
+                Files.delete(log);
+                Files.move(aside, log);
+                group.start(name);
+            }
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aTornTailIsCutOffAndFetchedAgain() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.write(5, 1000);
+            group.assertWhole();
+            group.stop("a", "b", "c");
+            Path tail = group.log("a").segments().getLast().file();
+            flip(tail, Files.size(tail) / 2);
+            Files.write(group.log("b").segments().getLast().file(), new byte[] {100, 1, 2, 3}, StandardOpenOption.APPEND);
+            group.start("a", "b", "c");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void otherDamageIsCorruption() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.writeAndTruncate();
+            group.write(6, 8 << 10);
+            group.stop("a");
+            List<Segment> segments = group.log("a").segments();
+            Path vote = segments.getFirst().file().resolveSibling("raft-meta");
+
+            group.backUp("a");
+            flip(segments.get(1).file(), 100);
+            assertCorrupt(group, "is damaged after");
+            Files.delete(segments.get(1).file());
+            assertCorrupt(group, "entries are missing");
+            IOUtils.rm(folder.resolve("a").resolve("machine"));
+            assertCorrupt(group, "the log begins at");
+            Files.writeString(vote, "term=x");
+            assertCorrupt(group, "raft-meta");
+            IOUtils.rm(group.log("a").root());
+            assertCorrupt(group, "is missing");
+
+            group.start("a");
+            group.assertWhole();
+        }
+    }
+
+    private static void assertCorrupt(TestGroup group, String message) throws IOException {
+        assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptCopyException.class).hasMessageContaining(message);
+        group.restore("a");
+        group.backUp("a");
+    }
+
+    @Test
+    void aCrashBetweenInstallingASnapshotAndDroppingTheLogIsRepaired() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("c");
+            group.writeAndTruncate();
+            Files.copy(folder.resolve("a/machine/state"), folder.resolve("c/machine/state"));
+            group.start("c");
+            group.assertWhole();
+            assertThat(group.node("c").machine.installs).hasValue(0);
+        }
+    }
+
+    @Test
+    void aSnapshotMustArriveWholeAndInItsFolder() throws IOException {
+        UUID id = UUID.randomUUID();
+        byte[] bytes = {1, 2, 3};
+        long checksum = Calls.checksum(bytes);
+        try (SnapshotReceiver receiver = new SnapshotReceiver(folder.resolve("in"))) {
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum + 1))).hasMessageContaining("damaged");
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "../f", 0, bytes, checksum))).hasMessageContaining("may not hold");
+            receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum));
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 6, bytes, checksum))).hasMessageContaining("not 6");
+            Calls.Install install = new Calls.Install(id, 1, id, Machine.Position.NONE, Map.of("f", 3L, "g", 0L), bytes);
+            assertThatThrownBy(() -> receiver.finish(install, _ -> {})).hasMessageContaining("lacks g");
+        }
+    }
+}

@@ -1,0 +1,141 @@
+package io.cutline.cluster.raft;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
+
+import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.TestGroup.Node;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class MembershipTest {
+    private static final List<String> FOUNDERS = List.of("a", "b", "c");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aDeadMemberIsReplacedFromASnapshotThatCarriesTheVoters() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("c");
+            group.writeAndTruncate();
+            group.start("d", FOUNDERS);
+            group.leader().copy.changeMembers(List.of("a", "b", "d")).join();
+            group.assertWhole();
+            assertThat(group.node("d").machine.installs).hasValue(1);
+
+            // Now the entries that named d go too, and b must learn of it from a snapshot alone.
+            group.writeAndTruncate();
+            group.stop("b");
+            group.wipe("b");
+            group.start("b");
+            group.assertWhole();
+            group.stop("a", "b", "d");
+            group.start("a", "b", "d");
+            assertThat(group.node("b").copy.status().members()).containsExactly("a", "b", "d");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aLoneCopyMovesAndTheOldOneDoesNotFail() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(5, 100);
+            group.start("b", List.of("a"));
+            Node old = group.leader();
+            old.copy.changeMembers(List.of("b")).join();
+            assertThat(group.node("b").copy.status().members()).containsExactly("b");
+            throughout().until(() -> old.role() == Role.FOLLOWER && group.tryWrite(0));
+            group.stop("a");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aRemovedCopyThatKeptRunningCanBeAddedAgain() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.leader("a").copy.changeMembers(List.of("a", "b")).join();
+            throughout().until(() -> group.node("c").failures.isEmpty());
+            group.write(3, 100);
+            group.leader().copy.changeMembers(FOUNDERS).join();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void theLeadGoesRoundUnderLoadAndNothingIsLostOrRepeated() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            AtomicBoolean done = new AtomicBoolean();
+            CompletableFuture<Void> load = CompletableFuture.runAsync(
+                    () -> {
+                        while (!done.get()) {
+                            group.write(1, 100);
+                        }
+                    },
+                    task -> new Thread(task).start());
+            for (int i = 1; i <= 9; i++) {
+                group.leader(FOUNDERS.get(i % 3));
+                int before = group.leader().machine.entries().size();
+                eventually().until(() -> group.leader().machine.entries().size() > before);
+            }
+            done.set(true);
+            load.join();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void theLeadIsNotHandedToACopyThatIsAway() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            Node leader = group.leader("a");
+            group.stop("c");
+            assertThatThrownBy(leader.copy.transferLeadership("c")::join).hasMessageContaining("no trusted copy");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aLoneSurvivorGoesOnWhenForcedAndGrowsAgain() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.write(5, 100);
+            group.assertWhole();
+            group.stop("a", "b");
+            group.node("c").copy.forceMembers(List.of("c")).join();
+            group.assertWhole();
+            group.stop("c");
+            group.start("c");
+            group.start("d", List.of("c"));
+            group.leader().copy.changeMembers(List.of("c", "d")).join();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void forcedSurvivorsKeepTheBetterOfTheirLogs() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("b");
+            group.write(5, 100);
+            group.stop("a", "c");
+            group.start("b", "c");
+            group.node("b").copy.forceMembers(List.of("b", "c")).join();
+            group.node("c").copy.forceMembers(List.of("b", "c")).join();
+            group.assertWhole();
+            assertThat(group.node("b").copy.status().members()).containsExactly("b", "c");
+        }
+    }
+}

@@ -1,0 +1,337 @@
+package io.cutline.cluster.raft;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import io.cutline.core.rpc.Rpc;
+import java.util.Set;
+import io.cutline.simulation.SimNode;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/**
+ * Raft at its plainest, wired to the real gate, admissions, roll call and term checks as Ratis is. It has no pre-vote, and
+ * never forgets what a follower acknowledged, which both make things harder.
+ */
+final class ModelRaft implements LogView {
+    enum Bug {
+        NONE,
+        /** Plain Raft. */
+        NO_GATE,
+        /** A leader admits a copy on its own word. */
+        MARKER_NOT_COMMITTED,
+        /** An admitted copy votes before it has caught up. */
+        TRUSTED_ON_ADMISSION,
+        /** A roll call needs only a majority. */
+        ROLL_CALL_OF_A_MAJORITY,
+        DOUBTFUL_COPY_CONFIRMS
+    }
+
+    public record Entry(long term, long value) {}
+
+    public record Vote(long term, Machine.Position last) {}
+
+    public record Append(long term, Optional<Gate.Admission> admission, Machine.Position previous, List<Entry> entries, long commit) {}
+
+    public record Reply(long term, boolean agreed, Optional<Long> nonce) {}
+
+    /** Everything is synced at once. Losing it is a separate fault. */
+    static final class Disk {
+        long term;
+        String vote = "";
+        final List<Entry> log = new ArrayList<>();
+
+        Disk copy() {
+            Disk copy = new Disk();
+            copy.term = term;
+            copy.vote = vote;
+            copy.log.addAll(log);
+            return copy;
+        }
+    }
+
+    /** Told of what the invariants are about. */
+    interface Observer {
+        void elected(long term);
+
+        void applied(int index, Entry entry);
+    }
+
+    private static final UUID GROUP = new UUID(0, 0);
+    private static final Rpc<Vote, Reply> VOTE = Rpc.of("vote", Rpc.Lane.CONTROL, Vote.class, Reply.class);
+    private static final Rpc<Append, Reply> APPEND = Rpc.of("append", Rpc.Lane.WRITE, Append.class, Reply.class);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final long ELECTION_NANOS = 1_000_000_000;
+    private static final int BATCH = 3;
+
+    private final SimNode node;
+    private final Disk disk;
+    private final Voters voters;
+    private final RandomGenerator random;
+    private final Bug bug;
+    private final Observer observer;
+    private final Gate gate;
+    private final Admissions admissions = new Admissions(this);
+    private final TermChecks termChecks;
+    private final Map<String, Progress> followers = new TreeMap<>();
+    private final Map<Integer, CompletableFuture<Long>> markers = new HashMap<>();
+    private Optional<String> leader = Optional.empty();
+    private int commit = -1;
+    private long standAtNanos;
+
+    private static final class Progress {
+        int next;
+        int match = -1;
+        long contactNanos;
+    }
+
+    ModelRaft(SimNode node, Disk disk, List<String> members, RandomGenerator random, Bug bug, Observer observer) {
+        this.node = node;
+        this.disk = disk;
+        this.random = random;
+        this.bug = bug;
+        this.observer = observer;
+        voters = new Voters(members, List.of());
+        standAtNanos = node.nanoTime();
+        gate = new Gate(node.self(), false, this, random::nextLong);
+        termChecks = new TermChecks(node, node, _ -> isTrusted() || bug == Bug.DOUBTFUL_COPY_CONFIRMS ? OptionalLong.of(disk.term) : OptionalLong.empty());
+        node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
+        node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
+        node.serve(RollCall.REPORT, (_, _) -> CompletableFuture.completedFuture(gate.report()));
+        node.serve(RollCall.PLEDGE, (_, claim) -> CompletableFuture.completedFuture(new RollCall.Answer(gate.pledge(claim.term(), claim.last()))));
+        if (bug != Bug.NO_GATE) {
+            new RollCall(GROUP, node, node, this, gate, admissions).start();
+        }
+        node.repeat(Duration.ofMillis(100), this::tick);
+    }
+
+    boolean isTrusted() {
+        return bug == Bug.NO_GATE || gate.isTrusted();
+    }
+
+    boolean leads() {
+        return leader.equals(Optional.of(node.self()));
+    }
+
+    void write(long value) {
+        disk.log.add(new Entry(disk.term, value));
+    }
+
+    CompletableFuture<Boolean> confirmLeadership() {
+        return termChecks.confirm(GROUP, disk.term, voters);
+    }
+
+    private void tick() {
+        if (leads()) {
+            lead();
+        } else if (node.nanoTime() - standAtNanos >= 0) {
+            leader = Optional.empty();
+            switch (isTrusted() ? new Gate.Candidacy.Ask() : gate.stand(disk.term + 1)) {
+                case Gate.Candidacy.Ask _ -> askForVotes();
+                case Gate.Candidacy.Granted _ -> {
+                    stand();
+                    takeOffice();
+                }
+                case Gate.Candidacy.Advance(long term) -> see(term);
+                case Gate.Candidacy.Wait _ -> {}
+            }
+        }
+    }
+
+    private void stand() {
+        see(disk.term + 1);
+        disk.vote = node.self();
+        postponeElection();
+    }
+
+    private void askForVotes() {
+        stand();
+        long term = disk.term;
+        Set<String> votes = new HashSet<>(Set.of(node.self()));
+        for (String peer : peers()) {
+            node.call(peer, VOTE, new Vote(term, last()), TIMEOUT).thenAccept(reply -> {
+                see(reply.term());
+                boolean decided = voters.isQuorum(votes);
+                if (reply.agreed() && votes.add(peer) && !decided && voters.isQuorum(votes) && disk.term == term) {
+                    takeOffice();
+                }
+            });
+        }
+    }
+
+    private Reply onVote(String candidate, Vote vote) {
+        if (!isTrusted()) {
+            return new Reply(0, false, Optional.empty());
+        }
+        see(vote.term());
+        boolean granted = vote.term() == disk.term && disk.vote.isEmpty() && vote.last().compareTo(last()) >= 0;
+        if (granted) {
+            disk.vote = candidate;
+            postponeElection();
+        }
+        return new Reply(disk.term, granted, Optional.empty());
+    }
+
+    private void takeOffice() {
+        leader = Optional.of(node.self());
+        markers.clear();
+        for (String peer : peers()) {
+            Progress progress = new Progress();
+            progress.next = disk.log.size();
+            progress.contactNanos = node.nanoTime();
+            followers.put(peer, progress);
+        }
+        write(random.nextLong());
+        if (mayLead()) {
+            observer.elected(disk.term);
+        }
+    }
+
+    private boolean mayLead() {
+        return bug == Bug.NO_GATE || gate.mayLead(disk.term);
+    }
+
+    private void lead() {
+        if (!hasQuorum(progress -> node.nanoTime() - progress.contactNanos < 2 * ELECTION_NANOS)) {
+            leader = Optional.empty();
+            postponeElection();
+        } else if (mayLead()) {
+            followers.forEach(this::replicate);
+        }
+    }
+
+    private boolean hasQuorum(Predicate<Progress> counts) {
+        return voters.isQuorum(voters.all().stream().filter(name -> name.equals(node.self()) || counts.test(followers.get(name))).toList());
+    }
+
+    private void replicate(String peer, Progress progress) {
+        long term = disk.term;
+        int from = progress.next;
+        int to = Math.min(disk.log.size(), from + BATCH);
+        Append append = new Append(term, admissions.of(peer, term), at(from - 1), List.copyOf(disk.log.subList(from, to)), commit);
+        node.call(peer, APPEND, append, TIMEOUT).thenAccept(reply -> {
+            see(reply.term());
+            if (!leads() || disk.term != term) {
+                return;
+            }
+            if (reply.nonce().isPresent()) {
+                admissions.request(peer, term, reply.nonce().get());
+                return;
+            }
+            progress.contactNanos = node.nanoTime();
+            progress.next = reply.agreed() ? to : from / 2;
+            if (reply.agreed()) {
+                progress.match = Math.max(progress.match, to - 1);
+                if (at(to - 1).term() == term && hasQuorum(other -> other.match >= to - 1)) {
+                    commit(to - 1);
+                }
+            }
+        });
+    }
+
+    private Reply onAppend(String from, Append append) {
+        if (bug != Bug.NO_GATE) {
+            OptionalLong nonce = gate.admit(append.term(), append.admission());
+            if (nonce.isPresent() || !gate.mayFollow(append.term())) {
+                return new Reply(0, false, nonce.stream().boxed().findAny());
+            }
+        }
+        see(append.term());
+        if (append.term() < disk.term) {
+            return new Reply(disk.term, false, Optional.empty());
+        }
+        leader = Optional.of(from);
+        postponeElection();
+        int index = (int) append.previous().index();
+        if (index >= disk.log.size() || !at(index).equals(append.previous())) {
+            return new Reply(disk.term, false, Optional.empty());
+        }
+        for (Entry entry : append.entries()) {
+            if (++index < disk.log.size() && at(index).term() != entry.term()) {
+                disk.log.subList(index, disk.log.size()).clear();
+            }
+            if (index == disk.log.size()) {
+                disk.log.add(entry);
+            }
+        }
+        commit((int) Math.min(append.commit(), index));
+        return new Reply(disk.term, true, Optional.empty());
+    }
+
+    private void commit(int index) {
+        while (commit < index) {
+            commit++;
+            observer.applied(commit, disk.log.get(commit));
+            CompletableFuture<Long> marker = markers.remove(commit);
+            if (marker != null && leads()) {
+                marker.complete((long) commit);
+            }
+        }
+    }
+
+    private void see(long term) {
+        if (term > disk.term) {
+            disk.term = term;
+            disk.vote = "";
+            leader = Optional.empty();
+        }
+    }
+
+    private void postponeElection() {
+        standAtNanos = node.nanoTime() + random.nextLong(ELECTION_NANOS, 2 * ELECTION_NANOS);
+    }
+
+    private List<String> peers() {
+        return voters.all().stream().filter(name -> !name.equals(node.self())).toList();
+    }
+
+    private Machine.Position at(int index) {
+        return index < 0 ? Machine.Position.NONE : new Machine.Position(disk.log.get(index).term(), index);
+    }
+
+    @Override
+    public long term() {
+        return disk.term;
+    }
+
+    @Override
+    public Machine.Position last() {
+        return at(disk.log.size() - 1);
+    }
+
+    @Override
+    public long appliedIndex() {
+        return bug == Bug.TRUSTED_ON_ADMISSION ? Long.MAX_VALUE : commit;
+    }
+
+    @Override
+    public Voters voters() {
+        if (bug != Bug.ROLL_CALL_OF_A_MAJORITY) {
+            return voters;
+        }
+        return new Voters(Stream.concat(Stream.of(node.self()), peers().stream()).limit(voters.all().size() / 2 + 1).toList(), List.of());
+    }
+
+    @Override
+    public Optional<String> leader() {
+        return leader;
+    }
+
+    @Override
+    public CompletableFuture<Long> commitMarker(long term) {
+        if (bug == Bug.MARKER_NOT_COMMITTED) {
+            return CompletableFuture.completedFuture(last().index());
+        }
+        write(random.nextLong());
+        return markers.computeIfAbsent(disk.log.size() - 1, _ -> new CompletableFuture<>());
+    }
+}
