@@ -23,14 +23,15 @@ final class Admissions {
         this.log = log;
     }
 
-    /** The follower refused an append of this term, and showed its nonce. */
-    void request(String follower, long term, long nonce) {
+    /** The follower turned away an append of this term. If it is not doubtful, this leader only lacked its nonce. */
+    void refused(String follower, long term, Gate.Refusal refusal) {
         Ticket known = tickets.get(follower);
         if (known == null
                 || known.term() != term
-                || known.nonce() != nonce
+                || known.nonce() != refusal.nonce()
                 || known.index().isCompletedExceptionally()) {
-            tickets.put(follower, new Ticket(term, nonce, log.commitMarker(term)));
+            CompletableFuture<Long> index = refusal.doubtful() ? log.commitMarker(term) : new CompletableFuture<>();
+            tickets.put(follower, new Ticket(term, refusal.nonce(), index));
         }
     }
 
@@ -40,9 +41,13 @@ final class Admissions {
     }
 
     /** What to send along with an append of this term. */
-    Optional<Gate.Admission> of(String follower, long term) {
-        return Optional.ofNullable(tickets.get(follower))
-                .filter(ticket -> ticket.term() == term && ticket.index().state() == Future.State.SUCCESS)
-                .map(ticket -> new Gate.Admission(ticket.nonce(), ticket.index().resultNow()));
+    Gate.Pass pass(String follower, long term) {
+        Ticket ticket = tickets.get(follower);
+        if (ticket == null || ticket.term() != term) {
+            return new Gate.Pass(0, Optional.empty());
+        }
+        boolean committed = ticket.index().state() == Future.State.SUCCESS;
+        return new Gate.Pass(
+                ticket.nonce(), committed ? Optional.of(ticket.index().resultNow()) : Optional.empty());
     }
 }

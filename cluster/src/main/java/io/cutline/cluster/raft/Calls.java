@@ -3,7 +3,6 @@ package io.cutline.cluster.raft;
 import io.cutline.core.rpc.Rpc;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
@@ -11,12 +10,12 @@ import java.util.zip.CRC32C;
 final class Calls {
     public record Encoded(UUID group, byte[] message) {}
 
-    public record Append(UUID group, long term, Optional<Gate.Admission> admission, byte[] message) {}
+    public record Append(UUID group, long term, Gate.Pass pass, byte[] message) {}
 
     public sealed interface AppendReply {
         record Answered(byte[] message) implements AppendReply {}
 
-        record Doubtful(long nonce) implements AppendReply {}
+        record Refused(Gate.Refusal refusal) implements AppendReply {}
 
         /** To a ping: alive, and still working on something earlier. */
         record Busy() implements AppendReply {}

@@ -1,8 +1,8 @@
 package io.cutline.cluster.raft;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -17,8 +17,8 @@ import java.util.function.LongSupplier;
 final class Gate {
     private sealed interface Standing {}
 
-    /** Takes no part in Raft. The nonce tells answers meant for this state from any that were sent before it. */
-    private record Doubtful(long nonce) implements Standing {}
+    /** Takes no part in Raft. */
+    private record Doubtful() implements Standing {}
 
     /** Takes appends from {@code term} on. Whatever it once promised lies before {@code index}, or is void. */
     private record Admitted(long term, long index) implements Standing {}
@@ -28,11 +28,27 @@ final class Gate {
 
     private record Trusted() implements Standing {}
 
-    /** A leader's word to the copy that showed this nonce: you are whole once you have applied this index. */
-    public record Admission(long nonce, long index) {}
+    /**
+     * Goes with every append.
+     *
+     * @param nonce the receiver's, which shows that the append was sent after it last started or pledged
+     * @param index for a doubtful receiver: it is whole once it has applied this far
+     */
+    public record Pass(long nonce, Optional<Long> index) {}
+
+    /** Why an append was turned away: it named another nonce, or the copy still waits to be admitted. */
+    public record Refusal(long nonce, boolean doubtful) {}
 
     /** A copy's answer to a roll call. */
-    public record Report(long term, Machine.Position last, boolean trusted, boolean leading, int rank) {}
+    public record Report(long term, boolean trusted, boolean leading, Merit merit) {}
+
+    /** Only the log bears on safety. Among equal logs, the copy with the least to replay is ready soonest. */
+    public record Merit(Machine.Position last, boolean eligible, long appliedIndex, boolean preferred) {
+        static final Comparator<Merit> ORDER = Comparator.comparing(Merit::last)
+                .thenComparing(Merit::eligible)
+                .thenComparingLong(Merit::appliedIndex)
+                .thenComparing(Merit::preferred);
+    }
 
     /** A copy's promise to take nothing from any leader until one admits this nonce. */
     public record Pledge(long nonce, Machine.Position last) {}
@@ -56,6 +72,7 @@ final class Gate {
     private final LogView log;
     private final LongSupplier nonces;
     private volatile Standing standing;
+    private long nonce;
     private long pledgedTerm;
 
     /** @param preferred whether this copy should win a roll call among equal logs */
@@ -64,12 +81,20 @@ final class Gate {
         this.preferred = preferred;
         this.log = log;
         this.nonces = nonces;
-        standing = new Doubtful(nonces.getAsLong());
+        doubt();
+    }
+
+    private void doubt() {
+        nonce = nonces.getAsLong();
+        standing = new Doubtful();
     }
 
     /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
     synchronized void reset() {
-        standing = log.voters().all().equals(List.of(self)) ? new Trusted() : new Doubtful(nonces.getAsLong());
+        doubt();
+        if (log.voters().all().equals(List.of(self))) {
+            standing = new Trusted();
+        }
     }
 
     /** Whether this copy may vote, stand and answer. */
@@ -94,16 +119,16 @@ final class Gate {
         return true;
     }
 
-    /** Takes note of an admission that came with an append. Gives the nonce if the copy still waits for one. */
-    synchronized OptionalLong admit(long term, Optional<Admission> admission) {
-        if (!(standing instanceof Doubtful(long nonce))) {
-            return OptionalLong.empty();
+    /** Looks at the pass that came with an append, and lets it admit this copy if it can. */
+    synchronized Optional<Refusal> admit(long term, Pass pass) {
+        boolean doubtful = standing instanceof Doubtful;
+        if (pass.nonce() != nonce || (doubtful && pass.index().isEmpty())) {
+            return Optional.of(new Refusal(nonce, doubtful));
         }
-        if (admission.isEmpty() || admission.get().nonce() != nonce) {
-            return OptionalLong.of(nonce);
+        if (doubtful) {
+            standing = new Admitted(term, pass.index().get());
         }
-        standing = new Admitted(term, admission.get().index());
-        return OptionalLong.empty();
+        return Optional.empty();
     }
 
     /** Whether entries or a snapshot from the leader of this term may reach Raft. */
@@ -133,8 +158,8 @@ final class Gate {
     }
 
     synchronized Report report() {
-        int rank = !log.voters().isEligible(self) ? 0 : preferred ? 2 : 1;
-        return new Report(Math.max(log.term(), pledgedTerm), log.last(), isTrusted(), isLeading(), rank);
+        Merit merit = new Merit(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
+        return new Report(Math.max(log.term(), pledgedTerm), isTrusted(), isLeading(), merit);
     }
 
     private boolean isLeading() {
@@ -144,18 +169,18 @@ final class Gate {
     /** Backs a copy whose log ends at {@code best} for a term that this one has neither seen nor pledged. */
     synchronized Optional<Pledge> pledge(long term, Machine.Position best) {
         Report report = report();
-        if (report.leading() || report.term() >= term || report.last().compareTo(best) > 0) {
+        Machine.Position last = report.merit().last();
+        if (report.leading() || report.term() >= term || last.compareTo(best) > 0) {
             return Optional.empty();
         }
         pledgedTerm = term;
-        long nonce = nonces.getAsLong();
-        standing = new Doubtful(nonce);
-        return Optional.of(new Pledge(nonce, report.last()));
+        doubt();
+        return Optional.of(new Pledge(nonce, last));
     }
 
     /** Every copy has pledged. False if this one has moved on since it made its own pledge. */
     synchronized boolean choose(long term, Pledge own) {
-        if (!standing.equals(new Doubtful(own.nonce()))) {
+        if (nonce != own.nonce() || !(standing instanceof Doubtful)) {
             return false;
         }
         standing = new Chosen(term, own.last().index() + 1);

@@ -2,13 +2,12 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import java.util.OptionalLong;
-import java.util.Optional;
 import java.io.IOException;
-import java.util.concurrent.Future;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -36,14 +35,14 @@ final class Inbox {
 
     CompletableFuture<Calls.AppendReply> append(Calls.Append append) {
         return handle(() -> {
-            OptionalLong nonce = gate.admit(append.term(), append.admission());
-            if (nonce.isPresent()) {
-                return new Calls.AppendReply.Doubtful(nonce.getAsLong());
+            Optional<Gate.Refusal> refusal = gate.admit(append.term(), append.pass());
+            if (refusal.isPresent()) {
+                return new Calls.AppendReply.Refused(refusal.get());
             }
             requireFollower(append.term());
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             return new Calls.AppendReply.Answered(
-synced(run.get().server().appendEntriesAsync(request)).toByteArray());
+                    synced(run.get().server().appendEntriesAsync(request)).toByteArray());
         });
     }
 
@@ -112,8 +111,11 @@ synced(run.get().server().appendEntriesAsync(request)).toByteArray());
         try {
             return task.call();
         } catch (Exception e) {
- if (!(e instanceof CutlineException || e instanceof ServerNotReadyException || e.getCause() instanceof ServerNotReadyException)) {
-            wiring.fail().accept(e);}
+            if (!(e instanceof CutlineException
+                    || e instanceof ServerNotReadyException
+                    || e.getCause() instanceof ServerNotReadyException)) {
+                wiring.fail().accept(e);
+            }
             throw e;
         }
     }

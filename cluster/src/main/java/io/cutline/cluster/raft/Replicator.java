@@ -34,7 +34,8 @@ final class Replicator extends LogAppenderBase {
     private static final long COMMIT_LINGER_MILLIS = 20;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
-    private static final Duration ADMISSION_PAUSE = Duration.ofMillis(20);
+    /** Below any commit index, so that the next append is due as soon as news of a commit would be. */
+    private static final long UNTOLD = -2;
 
     private final Wiring wiring;
     private final SnapshotSender snapshots;
@@ -43,7 +44,7 @@ final class Replicator extends LogAppenderBase {
     private final long term;
     private volatile long contactNanos = System.nanoTime();
     private Machine.Position installed = Machine.Position.NONE;
-    private long toldCommit = -1;
+    private long toldCommit = UNTOLD;
     private long stepBack = 1;
 
     Replicator(
@@ -149,13 +150,12 @@ final class Replicator extends LogAppenderBase {
                 toldCommit = commit;
                 handle(AppendEntriesReplyProto.parseFrom(message), next, last);
             }
-            case Calls.AppendReply.Doubtful(long nonce) -> {
+            case Calls.AppendReply.Refused(Gate.Refusal refusal) -> {
                 // Whatever it acknowledged may be gone. This is the only way to make Ratis forget it.
                 follower.setSnapshotIndex(-1);
                 follower.setNextIndex(getRaftLog().getNextIndex());
-                wiring.admissions().request(node, term, nonce);
-                Thread.sleep(ADMISSION_PAUSE);
-                toldCommit = -1;
+                wiring.admissions().refused(node, term, refusal);
+                toldCommit = UNTOLD;
             }
             case Calls.AppendReply.Busy _ -> Thread.sleep(RETRY_PAUSE);
         }
@@ -176,7 +176,8 @@ final class Replicator extends LogAppenderBase {
                 stepBack = Math.min(2 * stepBack, Integer.MAX_VALUE);
             }
             default -> {
-                onFollowerTerm(reply.getTerm());
+                // Not the inherited method: it takes the lock under which a resigning leader waits for this thread.
+                getLeaderState().onFollowerTerm(follower, reply.getTerm());
                 Thread.sleep(RETRY_PAUSE);
             }
         }
@@ -226,9 +227,9 @@ final class Replicator extends LogAppenderBase {
         }
         follower.updateLastRpcSendTime(entries.isEmpty());
         Calls.Append append =
-                new Calls.Append(wiring.group(), term, wiring.admissions().of(node, term), request.toByteArray());
+                new Calls.Append(wiring.group(), term, wiring.admissions().pass(node, term), request.toByteArray());
         return wiring.transport().call(node, rpc, append, timeout).thenApply(reply -> {
-            if (!(reply instanceof Calls.AppendReply.Doubtful)) {
+            if (!(reply instanceof Calls.AppendReply.Refused)) {
                 contactNanos = System.nanoTime();
                 follower.updateLastRpcResponseTime();
             }

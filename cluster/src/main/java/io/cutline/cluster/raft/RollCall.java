@@ -36,8 +36,7 @@ final class RollCall {
     private static final Duration INAUGURATION = Duration.ofSeconds(4);
 
     private static final Comparator<Map.Entry<String, Gate.Report>> BY_MERIT =
-            Map.Entry.<String, Gate.Report>comparingByValue(
-                            Comparator.comparing(Gate.Report::last).thenComparingInt(Gate.Report::rank))
+            Map.Entry.<String, Gate.Report>comparingByValue(Comparator.comparing(Gate.Report::merit, Gate.Merit.ORDER))
                     .thenComparing(Map.Entry.comparingByKey());
 
     private final UUID group;
@@ -106,7 +105,7 @@ final class RollCall {
                 1 + reports.values().stream().mapToLong(Gate.Report::term).max().orElseThrow();
         List<String> others =
                 voters.all().stream().filter(node -> !node.equals(self)).toList();
-        return pledge(self, new Claim(group, term, reports.get(self).last()))
+        return pledge(self, new Claim(group, term, reports.get(self).merit().last()))
                 .thenCompose(own -> askAll(others, node -> pledge(node, new Claim(group, term, own.last())))
                         .thenApply(pledges -> log.voters().equals(voters) && take(term, own, pledges)));
     }

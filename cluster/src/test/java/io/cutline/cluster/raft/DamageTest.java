@@ -1,22 +1,21 @@
 package io.cutline.cluster.raft;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
+import static io.cutline.cluster.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.cutline.cluster.raft.TestGroup.eventually;
-
 import io.cutline.cluster.raft.RaftCopy.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -41,7 +40,10 @@ class DamageTest {
             assertThat(group.tryWrite(10)).isFalse();
             eventually().until(() -> !leader.failures.isEmpty());
             assertThat(leader.role()).isEqualTo(Role.FAILED);
-            assertThat(leader.failures).singleElement().extracting(Throwable::getMessage).isEqualTo("No space left on device");
+            assertThat(leader.failures)
+                    .singleElement()
+                    .extracting(Throwable::getMessage)
+                    .isEqualTo("No space left on device");
             group.write(3, 10);
             group.stop("a");
             group.start("a");
@@ -60,8 +62,8 @@ class DamageTest {
                 Path log = group.log(name).segments().getFirst().file().getParent();
                 Path aside = Files.move(log, log.resolveSibling("aside"));
                 Files.createFile(log);
-group.writeAtOnce(50);
-group.write(5, 8 << 10);
+                group.writeAtOnce(50);
+                group.write(5, 8 << 10);
                 eventually().until(() -> victim.role() == Role.FAILED && victim.failures.size() == 1);
                 group.stop(name);
                 Files.delete(log);
@@ -80,7 +82,8 @@ group.write(5, 8 << 10);
             group.stop("a", "b", "c");
             Path tail = group.log("a").segments().getLast().file();
             flip(tail, Files.size(tail) / 2);
-            Files.write(group.log("b").segments().getLast().file(), new byte[] {100, 1, 2, 3}, StandardOpenOption.APPEND);
+            Files.write(
+                    group.log("b").segments().getLast().file(), new byte[] {100, 1, 2, 3}, StandardOpenOption.APPEND);
             group.start("a", "b", "c");
             group.assertWhole();
         }
@@ -113,7 +116,9 @@ group.write(5, 8 << 10);
     }
 
     private static void assertCorrupt(TestGroup group, String message) throws IOException {
-        assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptCopyException.class).hasMessageContaining(message);
+        assertThatThrownBy(() -> group.start("a"))
+                .isInstanceOf(CorruptCopyException.class)
+                .hasMessageContaining(message);
         group.restore("a");
         group.backUp("a");
     }
@@ -137,11 +142,15 @@ group.write(5, 8 << 10);
         byte[] bytes = {1, 2, 3};
         long checksum = Calls.checksum(bytes);
         try (SnapshotReceiver receiver = new SnapshotReceiver(folder.resolve("in"))) {
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum + 1))).hasMessageContaining("damaged");
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "../f", 0, bytes, checksum))).hasMessageContaining("may not hold");
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum + 1)))
+                    .hasMessageContaining("damaged");
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "../f", 0, bytes, checksum)))
+                    .hasMessageContaining("may not hold");
             receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum));
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 6, bytes, checksum))).hasMessageContaining("not 6");
-            Calls.Install install = new Calls.Install(id, 1, id, Machine.Position.NONE, Map.of("f", 3L, "g", 0L), bytes);
+            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 6, bytes, checksum)))
+                    .hasMessageContaining("not 6");
+            Calls.Install install =
+                    new Calls.Install(id, 1, id, Machine.Position.NONE, Map.of("f", 3L, "g", 0L), bytes);
             assertThatThrownBy(() -> receiver.finish(install, _ -> {})).hasMessageContaining("lacks g");
         }
     }

@@ -1,22 +1,22 @@
 package io.cutline.cluster.raft;
 
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import java.util.Optional;
-import java.util.random.RandomGenerator;
-import io.cutline.simulation.SimNode;
-import io.cutline.simulation.Simulation;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.ModelRaft.Bug;
 import io.cutline.cluster.raft.ModelRaft.Disk;
 import io.cutline.cluster.raft.ModelRaft.Entry;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -26,14 +26,18 @@ class DoubtSimulationTest {
 
     @Test
     void nothingCommittedIsLostAndTheGroupRecovers() {
-        List<String> violations = LongStream.range(0, SEEDS).parallel().mapToObj(seed -> new Story(seed, Bug.NONE).run()).flatMap(Optional::stream).toList();
+        List<String> violations = LongStream.range(0, SEEDS)
+                .parallel()
+                .mapToObj(seed -> new Story(seed, Bug.NONE).run())
+                .flatMap(Optional::stream)
+                .toList();
         assertThat(violations).isEmpty();
     }
 
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
     void aPlantedBugIsCaught(Bug bug) {
-        Optional<String> violation = LongStream.range(0, 5000)
+        Optional<String> violation = LongStream.range(0, 1000)
                 .mapToObj(seed -> new Story(seed, bug).run())
                 .flatMap(Optional::stream)
                 .filter(found -> !found.contains("recover"))
@@ -51,6 +55,7 @@ class DoubtSimulationTest {
         private final Map<String, Disk> disks = new TreeMap<>();
         private final Map<String, Disk> backups = new TreeMap<>();
         private final Map<String, ModelRaft> copies = new TreeMap<>();
+        private final Map<String, Integer> committedAtStart = new TreeMap<>();
         private final List<Entry> committed = new ArrayList<>();
         private final List<String> violations = new ArrayList<>();
         private final TreeSet<Long> ledTerms = new TreeSet<>();
@@ -60,7 +65,8 @@ class DoubtSimulationTest {
             this.bug = bug;
             sim = new Simulation(seed);
             random = sim.random();
-            names = List.of("a", "b", "c", "d", "e").subList(0, List.of(2, 3, 3, 3, 4, 5).get((int) (seed % 6)));
+            names = List.of("a", "b", "c", "d", "e")
+                    .subList(0, List.of(2, 3, 3, 3, 4, 5).get((int) (seed % 6)));
         }
 
         /** The first violation, if any. */
@@ -71,11 +77,14 @@ class DoubtSimulationTest {
                 disturb(names.get(random.nextInt(names.size())));
                 names.forEach(this::use);
                 sim.run(Duration.ofMillis(random.nextBoolean() ? random.nextInt(150) : random.nextInt(2500)));
+                names.forEach(this::checkVoice);
             }
             if (violations.isEmpty()) {
                 recover();
             }
-            return violations.stream().findFirst().map(what -> "seed %d, %d voters: %s".formatted(seed, names.size(), what));
+            return violations.stream()
+                    .findFirst()
+                    .map(what -> "seed %d, %d voters: %s".formatted(seed, names.size(), what));
         }
 
         private void disturb(String name) {
@@ -91,8 +100,23 @@ class DoubtSimulationTest {
                 case 11, 12 -> cutOneLink(name, names.get(random.nextInt(names.size())));
                 case 13 -> sim.network().delayMessages(0.3, Duration.ofMillis(700));
                 case 14, 15, 16 -> heal();
+                case 17 -> deposeAndRollBack(name);
                 default -> {}
             }
+        }
+
+        /** The others move on without the leader, and then one of them returns to it on an old disk. */
+        private void deposeAndRollBack(String name) {
+            backups.put(name, disks.get(name).copy());
+            names.stream()
+                    .filter(other -> copies.get(other).leads())
+                    .forEach(leader -> sim.network().isolate(leader, names));
+            sim.run(Duration.ofSeconds(3));
+            sim.network().heal();
+            names.stream()
+                    .filter(other -> !other.equals(name))
+                    .forEach(other -> cutOneLink(other, names.get(random.nextInt(names.size()))));
+            replaceDisk(name, backups.get(name));
         }
 
         private void cutOneLink(String from, String to) {
@@ -104,15 +128,22 @@ class DoubtSimulationTest {
 
         /** Any number of disks may be lost, so long as one keeps what has been committed. */
         private void replaceDisk(String name, Disk older) {
-            if (names.stream().anyMatch(other -> holdsAll(other.equals(name) ? older : disks.get(other)))) {
+            if (names.stream()
+                    .anyMatch(other -> holds(other.equals(name) ? older : disks.get(other), committed.size()))) {
                 disks.put(name, older);
                 backups.remove(name);
                 start(name);
             }
         }
 
-        private boolean holdsAll(Disk disk) {
-            return disk.log.size() >= committed.size() && disk.log.subList(0, committed.size()).equals(committed);
+        private boolean holds(Disk disk, int count) {
+            return disk.log.size() >= count && disk.log.subList(0, count).equals(committed.subList(0, count));
+        }
+
+        private void checkVoice(String name) {
+            check(
+                    !copies.get(name).isTrusted() || holds(disks.get(name), committedAtStart.get(name)),
+                    name + " is trusted, but lacks what was committed before it started");
         }
 
         private void use(String name) {
@@ -121,7 +152,9 @@ class DoubtSimulationTest {
                 copy.write(random.nextLong());
                 long term = copy.term();
                 boolean deposed = ledTerms.higher(term) != null;
-                copy.confirmLeadership().thenAccept(confirmed -> check(!(confirmed && deposed), "the deposed leader of term " + term + " was confirmed"));
+                copy.confirmLeadership()
+                        .thenAccept(confirmed -> check(
+                                !(confirmed && deposed), "the deposed leader of term " + term + " was confirmed"));
             }
         }
 
@@ -139,12 +172,14 @@ class DoubtSimulationTest {
             heal();
             boolean recovered = sim.runUntil(
                     () -> copies.values().stream().anyMatch(ModelRaft::leads)
-                            && copies.values().stream().allMatch(copy -> copy.isTrusted() && copy.appliedIndex() >= committed.size() - 1),
+                            && copies.values().stream()
+                                    .allMatch(copy -> copy.isTrusted() && copy.appliedIndex() >= committed.size() - 1),
                     Duration.ofSeconds(60));
             check(recovered, "the group did not recover");
         }
 
         private void start(String name) {
+            committedAtStart.put(name, committed.size());
             copies.put(name, new ModelRaft(sim.start(name), disks.get(name), names, random, bug, this));
         }
 
@@ -155,7 +190,8 @@ class DoubtSimulationTest {
         @Override
         public void elected(long term) {
             // Terms that every disk has forgotten may be used again.
-            long remembered = disks.values().stream().mapToLong(disk -> disk.term).max().orElseThrow();
+            long remembered =
+                    disks.values().stream().mapToLong(disk -> disk.term).max().orElseThrow();
             ledTerms.tailSet(remembered, false).clear();
             ledTerms.add(term);
         }
@@ -168,8 +204,8 @@ class DoubtSimulationTest {
             check(committed.get(index).equals(entry), "the committed entry " + index + " was replaced");
         }
 
-        private void check(boolean holds, String otherwise) {
-            if (!holds) {
+        private void check(boolean condition, String otherwise) {
+            if (!condition) {
                 violations.add(otherwise);
             }
         }

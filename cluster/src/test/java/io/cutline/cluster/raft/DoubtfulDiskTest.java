@@ -1,19 +1,18 @@
 package io.cutline.cluster.raft;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.RaftCopy.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
@@ -32,8 +31,9 @@ class DoubtfulDiskTest {
 
     private static void assertUnavailable(TestGroup group, String... doubtful) {
         eventually().until(() -> group.currentLeader().isEmpty());
-        throughout().until(() -> group.currentLeader().isEmpty()
-                && Stream.of(doubtful).allMatch(name -> group.node(name).role() == Role.DOUBTFUL));
+        throughout()
+                .until(() -> group.currentLeader().isEmpty()
+                        && Stream.of(doubtful).allMatch(name -> group.node(name).role() == Role.DOUBTFUL));
     }
 
     @Test
@@ -116,7 +116,8 @@ class DoubtfulDiskTest {
             group.stop("c");
             group.write(5, 100);
             group.stop("a", "b");
-            Files.writeString(group.log("c").segments().getFirst().file().resolveSibling("raft-meta"), "term=40\nvotedFor=c\n");
+            Files.writeString(
+                    group.log("c").segments().getFirst().file().resolveSibling("raft-meta"), "term=40\nvotedFor=c\n");
             group.start("a", "b", "c");
             assertThat(group.leader().term()).isGreaterThan(40);
             group.assertWhole();
@@ -142,12 +143,16 @@ class DoubtfulDiskTest {
         try (TestGroup group = threeLedByA()) {
             Node leader = group.node("a");
             long term = leader.term();
-            
+
             group.isolate("b");
             group.stop("c");
             group.start("c");
             Voters voters = new Voters(List.of("a", "b", "c"), List.of());
-            assertThat(leader.host.termChecks().confirm(group.id(), term, voters).join()).isFalse();
+            assertThat(leader.host
+                            .termChecks()
+                            .confirm(group.id(), term, voters)
+                            .join())
+                    .isFalse();
             assertUnavailable(group, "c");
             group.heal();
             group.assertWhole();

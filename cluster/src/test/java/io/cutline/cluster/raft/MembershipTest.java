@@ -1,20 +1,19 @@
 package io.cutline.cluster.raft;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.cutline.cluster.raft.TestGroup.eventually;
-import static io.cutline.cluster.raft.TestGroup.throughout;
-
 import io.cutline.cluster.raft.RaftCopy.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 

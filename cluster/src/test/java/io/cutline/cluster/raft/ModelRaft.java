@@ -1,22 +1,22 @@
 package io.cutline.cluster.raft;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.simulation.SimNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
-import io.cutline.core.rpc.Rpc;
 import java.util.Set;
-import io.cutline.simulation.SimNode;
-import java.util.stream.Stream;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Raft at its plainest, wired to the real gate, admissions, roll call and term checks as Ratis is. It has no pre-vote, and
@@ -40,9 +40,9 @@ final class ModelRaft implements LogView {
 
     public record Vote(long term, Machine.Position last) {}
 
-    public record Append(long term, Optional<Gate.Admission> admission, Machine.Position previous, List<Entry> entries, long commit) {}
+    public record Append(long term, Gate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
 
-    public record Reply(long term, boolean agreed, Optional<Long> nonce) {}
+    public record Reply(long term, boolean agreed, Optional<Gate.Refusal> refusal) {}
 
     /** Everything is synced at once. Losing it is a separate fault. */
     static final class Disk {
@@ -87,6 +87,7 @@ final class ModelRaft implements LogView {
     private Optional<String> leader = Optional.empty();
     private int commit = -1;
     private long standAtNanos;
+    private final long patienceNanos;
 
     private static final class Progress {
         int next;
@@ -102,12 +103,22 @@ final class ModelRaft implements LogView {
         this.observer = observer;
         voters = new Voters(members, List.of());
         standAtNanos = node.nanoTime();
+        // Safety must not rest on a leader resigning promptly.
+        patienceNanos = random.nextLong(2, 12) * ELECTION_NANOS;
         gate = new Gate(node.self(), false, this, random::nextLong);
-        termChecks = new TermChecks(node, node, _ -> isTrusted() || bug == Bug.DOUBTFUL_COPY_CONFIRMS ? OptionalLong.of(disk.term) : OptionalLong.empty());
+        termChecks = new TermChecks(
+                node,
+                node,
+                _ -> isTrusted() || bug == Bug.DOUBTFUL_COPY_CONFIRMS
+                        ? OptionalLong.of(disk.term)
+                        : OptionalLong.empty());
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
         node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
         node.serve(RollCall.REPORT, (_, _) -> CompletableFuture.completedFuture(gate.report()));
-        node.serve(RollCall.PLEDGE, (_, claim) -> CompletableFuture.completedFuture(new RollCall.Answer(gate.pledge(claim.term(), claim.last()))));
+        node.serve(
+                RollCall.PLEDGE,
+                (_, claim) -> CompletableFuture.completedFuture(
+                        new RollCall.Answer(gate.pledge(claim.term(), claim.last()))));
         if (bug != Bug.NO_GATE) {
             new RollCall(GROUP, node, node, this, gate, admissions).start();
         }
@@ -173,7 +184,8 @@ final class ModelRaft implements LogView {
             return new Reply(0, false, Optional.empty());
         }
         see(vote.term());
-        boolean granted = vote.term() == disk.term && disk.vote.isEmpty() && vote.last().compareTo(last()) >= 0;
+        boolean granted =
+                vote.term() == disk.term && disk.vote.isEmpty() && vote.last().compareTo(last()) >= 0;
         if (granted) {
             disk.vote = candidate;
             postponeElection();
@@ -201,7 +213,7 @@ final class ModelRaft implements LogView {
     }
 
     private void lead() {
-        if (!hasQuorum(progress -> node.nanoTime() - progress.contactNanos < 2 * ELECTION_NANOS)) {
+        if (!hasQuorum(progress -> node.nanoTime() - progress.contactNanos < patienceNanos)) {
             leader = Optional.empty();
             postponeElection();
         } else if (mayLead()) {
@@ -210,21 +222,24 @@ final class ModelRaft implements LogView {
     }
 
     private boolean hasQuorum(Predicate<Progress> counts) {
-        return voters.isQuorum(voters.all().stream().filter(name -> name.equals(node.self()) || counts.test(followers.get(name))).toList());
+        return voters.isQuorum(voters.all().stream()
+                .filter(name -> name.equals(node.self()) || counts.test(followers.get(name)))
+                .toList());
     }
 
     private void replicate(String peer, Progress progress) {
         long term = disk.term;
         int from = progress.next;
         int to = Math.min(disk.log.size(), from + BATCH);
-        Append append = new Append(term, admissions.of(peer, term), at(from - 1), List.copyOf(disk.log.subList(from, to)), commit);
+        Append append = new Append(
+                term, admissions.pass(peer, term), at(from - 1), List.copyOf(disk.log.subList(from, to)), commit);
         node.call(peer, APPEND, append, TIMEOUT).thenAccept(reply -> {
             see(reply.term());
             if (!leads() || disk.term != term) {
                 return;
             }
-            if (reply.nonce().isPresent()) {
-                admissions.request(peer, term, reply.nonce().get());
+            if (reply.refusal().isPresent()) {
+                admissions.refused(peer, term, reply.refusal().get());
                 return;
             }
             progress.contactNanos = node.nanoTime();
@@ -240,9 +255,9 @@ final class ModelRaft implements LogView {
 
     private Reply onAppend(String from, Append append) {
         if (bug != Bug.NO_GATE) {
-            OptionalLong nonce = gate.admit(append.term(), append.admission());
-            if (nonce.isPresent() || !gate.mayFollow(append.term())) {
-                return new Reply(0, false, nonce.stream().boxed().findAny());
+            Optional<Gate.Refusal> refusal = gate.admit(append.term(), append.pass());
+            if (refusal.isPresent() || !gate.mayFollow(append.term())) {
+                return new Reply(0, false, refusal);
             }
         }
         see(append.term());
@@ -295,7 +310,9 @@ final class ModelRaft implements LogView {
     }
 
     private Machine.Position at(int index) {
-        return index < 0 ? Machine.Position.NONE : new Machine.Position(disk.log.get(index).term(), index);
+        return index < 0
+                ? Machine.Position.NONE
+                : new Machine.Position(disk.log.get(index).term(), index);
     }
 
     @Override
@@ -310,7 +327,7 @@ final class ModelRaft implements LogView {
 
     @Override
     public long appliedIndex() {
-        return bug == Bug.TRUSTED_ON_ADMISSION ? Long.MAX_VALUE : commit;
+        return bug == Bug.TRUSTED_ON_ADMISSION && leader.isPresent() ? Long.MAX_VALUE : commit;
     }
 
     @Override
@@ -318,7 +335,11 @@ final class ModelRaft implements LogView {
         if (bug != Bug.ROLL_CALL_OF_A_MAJORITY) {
             return voters;
         }
-        return new Voters(Stream.concat(Stream.of(node.self()), peers().stream()).limit(voters.all().size() / 2 + 1).toList(), List.of());
+        return new Voters(
+                Stream.concat(Stream.of(node.self()), peers().stream())
+                        .limit(voters.all().size() / 2 + 1)
+                        .toList(),
+                List.of());
     }
 
     @Override

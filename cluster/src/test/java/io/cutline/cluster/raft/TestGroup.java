@@ -50,7 +50,7 @@ final class TestGroup implements AutoCloseable {
         final ThreadScheduler scheduler;
         final RatisHost host;
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
-        
+
         volatile ListMachine machine;
         volatile RaftCopy copy;
 
@@ -68,7 +68,7 @@ final class TestGroup implements AutoCloseable {
         /** A cut link loses requests one way and replies the other, in silence. */
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-            
+
             CompletableFuture<R> reply = new CompletableFuture<>();
             if (!cutLinks.contains(List.of(self(), node))) {
                 network.call(node, rpc, request, timeout).whenComplete((value, failure) -> {
@@ -146,9 +146,11 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    UUID id() {return id;}
+    UUID id() {
+        return id;
+    }
 
-Node node(String name) {
+    Node node(String name) {
         return nodes.get(name);
     }
 
@@ -241,13 +243,15 @@ Node node(String name) {
     }
 
     /** Submits without waiting, so that the entries travel and are synced in batches. */
-void writeAtOnce(int count) {
-Node leader = leader();
-for (int i = 0; i < count; i++) {
-leader.copy.submit(leader.term(), String.valueOf(attempts.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
-}}
+    void writeAtOnce(int count) {
+        Node leader = leader();
+        for (int i = 0; i < count; i++) {
+            leader.copy.submit(
+                    leader.term(), String.valueOf(attempts.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
+        }
+    }
 
-/** Writes enough to fill several files, makes it durable, and waits until the start of each log has gone. */
+    /** Writes enough to fill several files, makes it durable, and waits until the start of each log has gone. */
     void writeAndTruncate() throws IOException {
         write(12, 8 << 10);
         Map<String, Long> starts = new HashMap<>();
@@ -274,8 +278,6 @@ leader.copy.submit(leader.term(), String.valueOf(attempts.incrementAndGet()).get
             assertThat(node.failures).isEmpty();
         }
     }
-
-    
 
     @Override
     public void close() {

@@ -1,0 +1,81 @@
+package io.cutline.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** Orders of events that are too rare to leave to the simulation's seeds. */
+class GateTest {
+    private static final Machine.Position LAST = new Machine.Position(3, 7);
+
+    private final AtomicLong applied = new AtomicLong(-1);
+    private final Gate gate = new Gate("b", false, new Follower(applied), new AtomicLong()::incrementAndGet);
+
+    private record Follower(AtomicLong applied) implements LogView {
+        @Override
+        public long term() {
+            return LAST.term();
+        }
+
+        @Override
+        public Machine.Position last() {
+            return LAST;
+        }
+
+        @Override
+        public long appliedIndex() {
+            return applied.get();
+        }
+
+        @Override
+        public Voters voters() {
+            return new Voters(List.of("a", "b", "c"), List.of());
+        }
+
+        @Override
+        public Optional<String> leader() {
+            return Optional.empty();
+        }
+
+        @Override
+        public CompletableFuture<Long> commitMarker(long term) {
+            throw new AssertionError("a follower commits nothing");
+        }
+    }
+
+    private static Gate.Pass pass(long nonce) {
+        return new Gate.Pass(nonce, Optional.of(8L));
+    }
+
+    /** The leader of term 5 lost its disk, so the roll call chose term 5 again. One of its appends is still on its way. */
+    @Test
+    void anAppendSentBeforeAPledgeIsRefusedEvenInTheRightTerm() {
+        long before = gate.admit(5, pass(0)).orElseThrow().nonce();
+        long after = gate.pledge(5, LAST).orElseThrow().nonce();
+        assertThat(gate.admit(5, pass(before))).contains(new Gate.Refusal(after, true));
+        assertThat(gate.admit(5, pass(after))).isEmpty();
+        applied.set(8);
+        assertThat(gate.isTrusted()).isTrue();
+        assertThat(gate.admit(5, pass(before))).contains(new Gate.Refusal(after, false));
+    }
+
+    @Test
+    void aTermIsPledgedOnceAndNeverToAWorseLog() {
+        assertThat(gate.pledge(3, LAST)).isEmpty();
+        assertThat(gate.pledge(4, new Machine.Position(2, 100))).isEmpty();
+        assertThat(gate.pledge(4, LAST)).isPresent();
+        assertThat(gate.pledge(4, LAST)).isEmpty();
+    }
+
+    @Test
+    void aLaterPledgeEndsThisCopysOwnClaim() {
+        Gate.Pledge own = gate.pledge(4, LAST).orElseThrow();
+        assertThat(gate.pledge(5, LAST)).isPresent();
+        assertThat(gate.choose(4, own)).isFalse();
+        assertThat(gate.mayLead(4)).isFalse();
+    }
+}
