@@ -13,6 +13,8 @@ public final class Dictionary {
     public static final int NONE = -1;
 
     private static final int BYTES_PER_ENTRY = 64;
+    /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
+    private static final int MAX_SHARE = 8;
 
     private final AtomicLong roomBytes;
     private volatile String[] values = new String[64];
@@ -89,7 +91,7 @@ public final class Dictionary {
 
     private synchronized int add(String value) {
         int raced = find(value);
-        if (raced != NONE || retired || roomBytes.get() <= 0) {
+        if (raced != NONE || retired || bytes >= MAX_SHARE * roomBytes.get()) {
             return raced;
         }
         int code = size;

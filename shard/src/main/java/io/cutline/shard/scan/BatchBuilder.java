@@ -53,6 +53,10 @@ final class BatchBuilder {
         private long[] codes = {};
         private Object[] strings = {};
         private final BitSet nulls = new BitSet();
+        /** The slice's codes are held, or a cache that is too small would build them again for every run of rows. */
+        private Slice current;
+
+        private Codes source;
 
         Gatherer(SharedField field) {
             this.field = field;
@@ -60,10 +64,13 @@ final class BatchBuilder {
         }
 
         void add(Slice slice, int[] picked, int count, int offset) {
-            Codes source = slice.codes(field);
+            if (!slice.equals(current)) {
+                current = slice;
+                source = slice.codes(field);
+            }
             if (type != Type.TEXT) {
                 codes = ArrayUtil.grow(codes, offset + count);
-                addCodes(source, picked, count, offset);
+                addCodes(picked, count, offset);
                 return;
             }
             strings = ArrayUtil.grow(strings, offset + count);
@@ -78,7 +85,7 @@ final class BatchBuilder {
             }
         }
 
-        private void addCodes(Codes source, int[] picked, int count, int offset) {
+        private void addCodes(int[] picked, int count, int offset) {
             for (int i = 0; i < count; i++) {
                 codes[offset + i] = source.get(picked[i]);
             }

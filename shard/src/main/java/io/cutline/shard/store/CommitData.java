@@ -17,7 +17,7 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
                 Long.parseLong(data.get("log_index")),
                 Long.parseLong(data.get("max_seq_no")),
                 Long.parseLong(data.get("documents")),
-                Long.parseLong(data.get("clock_millis")));
+                new LogClock(Long.parseLong(data.get("clock")), Long.parseLong(data.get("clock_offset"))));
         return new CommitData(
                 progress,
                 Long.parseLong(data.get("floor")),
@@ -27,13 +27,22 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
 
     Set<Map.Entry<String, String>> entries() {
         return Map.of(
-                        "log_index", Long.toString(progress.logIndex()),
-                        "max_seq_no", Long.toString(progress.maxSeqNo()),
-                        "documents", Long.toString(progress.documents()),
-                        "clock_millis", Long.toString(progress.clockMillis()),
-                        "floor", Long.toString(floorSeqNo),
-                        "side_table_floor", Long.toString(sideTableFloor),
-                        "side_table", sideTable)
+                        "log_index",
+                        Long.toString(progress.logIndex()),
+                        "max_seq_no",
+                        Long.toString(progress.maxSeqNo()),
+                        "documents",
+                        Long.toString(progress.documents()),
+                        "clock",
+                        Long.toString(progress.clock().millis()),
+                        "clock_offset",
+                        Long.toString(progress.clock().offsetMillis()),
+                        "floor",
+                        Long.toString(floorSeqNo),
+                        "side_table_floor",
+                        Long.toString(sideTableFloor),
+                        "side_table",
+                        sideTable)
                 .entrySet();
     }
 }

@@ -76,7 +76,8 @@ final class EntryApplier {
             return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
         }
         Version version = supersede(old, -1);
-        view.openTail().add(new Newest.Tombstone(version, delete.id(), progress.clockMillis()));
+        view.openTail()
+                .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
         return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
     }
 

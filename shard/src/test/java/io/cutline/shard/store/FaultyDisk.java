@@ -7,44 +7,44 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.apache.lucene.store.FilterDirectory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IORunnable;
 
-/** A disk whose writes fail on demand, and which loses power when closed: a file that was never synced is cut in half. */
+/** A disk that lets a test act or fail before each write, and which loses power when closed: a file that was never synced is cut in half. */
 final class FaultyDisk extends FilterDirectory {
     private final Path folder;
-    private final BooleanSupplier fails;
+    private final IORunnable beforeWrite;
     private final Set<String> unsynced = ConcurrentHashMap.newKeySet();
 
-    FaultyDisk(Path folder, BooleanSupplier fails) throws IOException {
+    FaultyDisk(Path folder, IORunnable beforeWrite) throws IOException {
         super(LuceneShardStore.map(folder));
         this.folder = folder;
-        this.fails = fails;
+        this.beforeWrite = beforeWrite;
     }
 
     @Override
     public IndexOutput createOutput(String name, IOContext context) throws IOException {
-        maybeFail();
+        beforeWrite.run();
         unsynced.add(name);
         return super.createOutput(name, context);
     }
 
     @Override
     public void sync(Collection<String> names) throws IOException {
-        maybeFail();
+        beforeWrite.run();
         unsynced.removeAll(names);
     }
 
     @Override
     public void syncMetaData() throws IOException {
-        maybeFail();
+        beforeWrite.run();
     }
 
     @Override
     public void rename(String from, String to) throws IOException {
-        maybeFail();
+        beforeWrite.run();
         super.rename(from, to);
     }
 
@@ -61,11 +61,5 @@ final class FaultyDisk extends FilterDirectory {
             }
         }
         unsynced.clear();
-    }
-
-    private void maybeFail() throws IOException {
-        if (fails.getAsBoolean()) {
-            throw new IOException("No space left on device");
-        }
     }
 }

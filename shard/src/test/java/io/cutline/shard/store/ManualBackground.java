@@ -36,10 +36,6 @@ final class ManualBackground implements Background {
         }
     }
 
-    LuceneShardStore store(Limits limits) {
-        return new LuceneShardStore(limits, this::nanoTime, this, folder -> new FaultyDisk(folder, () -> false));
-    }
-
     @Override
     public void everySecond(Runnable task) {
         tick = task;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import org.apache.lucene.util.IORunnable;
 
 /** A shard of documents {@code {"key": "k<n>", "n": <n>}} on a manual clock, for tests of one behaviour each. */
 final class OneShard implements AutoCloseable {
@@ -34,10 +35,21 @@ final class OneShard implements AutoCloseable {
     final LuceneShardStore store;
     final Shard shard;
     long wallMillis;
+    /** Runs once, at the next write to disk. */
+    volatile IORunnable atNextDiskWrite;
 
     OneShard(Path folder, Limits limits) throws IOException {
-        store = background.store(limits);
+        store = new LuceneShardStore(
+                limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
         shard = open(store, folder);
+    }
+
+    private void beforeDiskWrite() throws IOException {
+        IORunnable action = atNextDiskWrite;
+        atNextDiskWrite = null;
+        if (action != null) {
+            action.run();
+        }
     }
 
     static Shard open(ShardStore store, Path folder) throws IOException {
@@ -60,6 +72,14 @@ final class OneShard implements AutoCloseable {
 
     void apply(List<Write> writes) throws IOException {
         shard.apply(new Shard.Stamp(shard.appliedLogIndex() + 1, 1, wallMillis), MAPPING, writes);
+    }
+
+    /** Applies an empty entry for each second that passes on the leader's clock. */
+    void logTime(Duration time) throws IOException {
+        for (long second = 0; second < time.toSeconds(); second++) {
+            wallMillis += 1000;
+            apply(List.of());
+        }
     }
 
     /** Writes documents {@code from} up to {@code to}, each with its own number as its id and value. */

@@ -2,11 +2,13 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import java.io.IOException;
@@ -79,15 +81,26 @@ class ShardLifeTest {
     void aTombstoneLastsTenMinutesAndThenEverythingLeavesTheDisk() throws IOException {
         one.put(0, 2000);
         one.delete(0, 2000);
-        one.wallMillis += Duration.ofMinutes(10).toMillis();
-        one.apply(List.of());
+        one.logTime(Duration.ofMinutes(10));
         one.settle(100);
         assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Deleted(new Version(2000, 1, 2)));
-        one.wallMillis += Duration.ofMinutes(2).toMillis();
-        one.apply(List.of());
+        one.logTime(Duration.ofMinutes(2));
         assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Missing());
         one.settle(1);
         assertThat(files()).singleElement().asString().contains("segments_");
+    }
+
+    @Test
+    void stepsOfTheLeadersClockDoNotChangeATombstonesLife() throws IOException {
+        one.put(0, 1);
+        one.delete(0, 1);
+        for (int days : List.of(1, -2, 1)) {
+            one.wallMillis += Duration.ofDays(days).toMillis();
+            one.logTime(Duration.ofSeconds(200));
+        }
+        assertThat(one.shard.get("d0")).isInstanceOf(Lookup.Deleted.class);
+        one.logTime(Duration.ofMinutes(2));
+        assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Missing());
     }
 
     @Test
@@ -95,11 +108,40 @@ class ShardLifeTest {
         one.put(0, 1);
         one.shard.lease("slow", 0, Duration.ofHours(1));
         one.delete(0, 1);
-        one.wallMillis += Duration.ofMinutes(12).toMillis();
-        one.apply(List.of());
+        one.logTime(Duration.ofMinutes(12));
         one.settle(100);
         assertThat(one.rows(ALL, 0)).hasSize(1);
         assertThat(one.shard.get("d0")).isEqualTo(new Lookup.Missing());
+    }
+
+    @Test
+    void aMergeDuringASlowCommitDropsNothingThatTheCommitNeeds() throws Exception {
+        one.put(0, 200);
+        one.delete(0, 100);
+        one.shard.commit();
+        one.put(200, 201);
+        Thread merger = new Thread(one.background::runOne);
+        one.atNextDiskWrite = () -> {
+            one.delete(100, 200);
+            one.logTime(Duration.ofMinutes(12));
+            one.background.pass(100);
+            merger.start();
+            // Having merged, it waits for the commit to end before it serves the result.
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> merger.getState() == Thread.State.BLOCKED
+                            && merger.getStackTrace()[0].getMethodName().equals("publish"));
+        };
+        one.shard.commit();
+        merger.join();
+        one.shard.close();
+
+        Shard reopened = OneShard.open(one.store, folder);
+        assertThat(files()).noneMatch(file -> file.endsWith("_0.cfs"));
+        assertThat(reopened.get("d0")).isInstanceOf(Lookup.Deleted.class);
+        try (ShardReader reader = Scans.open(reopened, 300)) {
+            assertThat(Scans.rows(one.store.scanner(OneShard.INDEX, ALL), reader, -1))
+                    .hasSize(101);
+        }
     }
 
     @Test

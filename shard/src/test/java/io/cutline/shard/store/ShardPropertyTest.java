@@ -111,8 +111,8 @@ class ShardPropertyTest {
     }
 
     private void append() throws IOException {
-        wallMillis += random.nextInt(-20_000, 60_000);
-        Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis);
+        wallMillis += random.nextInt(10_000, 15_000);
+        Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis - random.nextInt(5_000));
         int fields = Math.min(Draws.MAPPING.fields().size(), 3 + log.size() / 6);
         Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields));
         List<Write> writes = Stream.generate(() -> draws.write(model))
@@ -207,10 +207,7 @@ class ShardPropertyTest {
             long tailBytes = 10_000L << random.nextInt(8);
             Limits limits = new Limits(4_000L << (2 * random.nextInt(7)), tailBytes, tailBytes, Duration.ofSeconds(20));
             store = new LuceneShardStore(
-                    limits,
-                    background::nanoTime,
-                    background,
-                    path -> new FaultyDisk(path, () -> writesUntilFailure-- <= 0));
+                    limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
             open();
         }
 
@@ -285,6 +282,12 @@ class ShardPropertyTest {
             writesUntilFailure = Integer.MAX_VALUE;
             reopen();
             assertThat(shard.appliedLogIndex()).isGreaterThanOrEqualTo(committed[0]);
+        }
+
+        private void maybeFail() throws IOException {
+            if (writesUntilFailure-- <= 0) {
+                throw new IOException("No space left on device");
+            }
         }
 
         private void applyNothing() throws IOException {
