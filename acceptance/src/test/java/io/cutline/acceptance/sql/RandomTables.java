@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * <p>The doubles are small multiples of a quarter, so their sums are exact in any order.
  */
 final class RandomTables {
-    static final List<String> NAMES = List.of("big", "mid", "few", "tiny", "none");
+    static final List<String> NAMES = List.of("big", "mid", "few", "tiny", "bare");
     static final List<Integer> SIZES = List.of(400, 150, 30, 5, 0);
 
     /** Two spellings of é, and a char above the surrogates beside a pair of them, which UTF-16 orders wrongly. */
