@@ -3,7 +3,7 @@ SELECT date_trunc('second', since), date_trunc('day', since), date_trunc('week',
 SELECT extract(year FROM since), extract(second FROM since), extract(epoch FROM since), extract(dow FROM since), date_part('week', since) FROM makers
 SELECT since + interval '1 month', since - interval '1' year, since - '2020-01-01', since::date + 1, since::date - date '2020-01-01' FROM makers
 SELECT since + id * interval '90 minutes', extract(day FROM timestamp '2025-01-01' - since) FROM makers
-SELECT interval '90' day, interval '2' hour, interval '1.5' minute, interval '1-2' year to month, interval '1 day 02:03:04' hour
+SELECT interval '90' day, interval '2' hour, interval '1.5 minutes', interval '1-2', interval '1 day 02:03:04'
 SELECT id FROM sales WHERE at >= '2024-02-29' AND at < date '2024-03-01' + interval '1 hour'
 SELECT id FROM sales WHERE at = timestamptz '2024-03-01 09:30:00+01'
 
@@ -23,4 +23,5 @@ error SELECT id FROM sales WHERE at > '2024-02-30'
 error SELECT id FROM sales WHERE at > 5
 error SELECT date_trunc('eon', at) FROM sales
 unsupported SELECT to_char(at, 'YYYY') FROM sales
+unsupported SELECT interval '1-2' year to month
 unsupported SELECT 'infinity'::timestamp

@@ -3,7 +3,8 @@ package io.cutline.acceptance.sql;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.sql.Types;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,16 +79,18 @@ sealed interface Answer {
 
     static Answer read(ResultSet results) throws SQLException {
         ResultSetMetaData meta = results.getMetaData();
+        PgResultSet wire = results.unwrap(PgResultSet.class);
         List<String> columns = new ArrayList<>();
         for (int i = 1; i <= meta.getColumnCount(); i++) {
             // Cutline has no varchar apart from text.
-            columns.add(meta.getColumnLabel(i) + " " + meta.getColumnTypeName(i).replace("varchar", "text"));
+            int type = wire.getColumnOID(i) == Oid.VARCHAR ? Oid.TEXT : wire.getColumnOID(i);
+            columns.add(meta.getColumnLabel(i) + " " + Oid.toString(type));
         }
         List<List<Object>> rows = new ArrayList<>();
         while (results.next()) {
             List<Object> row = new ArrayList<>();
             for (int i = 1; i <= columns.size(); i++) {
-                row.add(meta.getColumnType(i) == Types.DOUBLE ? results.getObject(i) : results.getString(i));
+                row.add(wire.getColumnOID(i) == Oid.FLOAT8 ? results.getObject(i) : results.getString(i));
             }
             rows.add(row);
         }

@@ -7,17 +7,15 @@ record Comparison(Query query, Answer cutline, Answer postgres) {
     enum Verdict {
         SAME_ROWS,
         SAME_ERROR,
-        /** SQLSTATE 0A000. */
+        /** SQLSTATE 0A000, where PostgreSQL says something else. */
         REFUSED,
         WRONG
     }
 
     Verdict verdict() {
-        if (cutline instanceof Answer.Failure failure && failure.sqlState().equals("0A000")) {
-            return Verdict.REFUSED;
-        }
         if (difference().isPresent()) {
-            return Verdict.WRONG;
+            boolean refused = cutline instanceof Answer.Failure failure && failure.sqlState().equals("0A000");
+            return refused ? Verdict.REFUSED : Verdict.WRONG;
         }
         return cutline instanceof Answer.Rows ? Verdict.SAME_ROWS : Verdict.SAME_ERROR;
     }

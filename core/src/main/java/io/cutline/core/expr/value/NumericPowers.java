@@ -50,7 +50,9 @@ public final class NumericPowers {
             return BigDecimal.valueOf(exponent.signum() == 0 ? 1 : 0)
                     .setScale(Numerics.resultScale(0, whole ? base.scale() : 0));
         }
-        double logarithm = ln(base.abs(), ROUGH).multiply(exponent).doubleValue();
+        // The scale hangs on this estimate, so it is rounded as PostgreSQL rounds it.
+        int roughScale = Math.clamp(8 - magnitudeOfLn(base.abs()), 0, Numerics.MAX_RESULT_SCALE);
+        double logarithm = ln(base.abs(), ROUGH).setScale(roughScale, RoundingMode.HALF_UP).multiply(exponent).setScale(roughScale, RoundingMode.HALF_UP).doubleValue();
         if (whole && Math.abs(exponent.doubleValue()) < 1e9) {
             return wholePower(base, exponent.intValue(), logarithm * LOG10_E);
         }
