@@ -3,14 +3,14 @@ package io.cutline.acceptance.sql;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import org.postgresql.core.Oid;
-import org.postgresql.jdbc.PgResultSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.postgresql.core.Oid;
+import org.postgresql.jdbc.PgResultSet;
 
 /** What one system said to a query. */
 sealed interface Answer {

@@ -14,7 +14,8 @@ record Comparison(Query query, Answer cutline, Answer postgres) {
 
     Verdict verdict() {
         if (difference().isPresent()) {
-            boolean refused = cutline instanceof Answer.Failure failure && failure.sqlState().equals("0A000");
+            boolean refused = cutline instanceof Answer.Failure failure
+                    && failure.sqlState().equals("0A000");
             return refused ? Verdict.REFUSED : Verdict.WRONG;
         }
         return cutline instanceof Answer.Rows ? Verdict.SAME_ROWS : Verdict.SAME_ERROR;

@@ -42,14 +42,19 @@ class RandomExpressionsTest {
                 .limit(QUERIES)
                 .toList();
 
-        List<Comparison> results = twins.compare(queries).stream().filter(result -> !needsNonFiniteNumeric(result)).toList();
+        List<Comparison> results = twins.compare(queries).stream()
+                .filter(result -> !needsNonFiniteNumeric(result))
+                .toList();
 
-        new Report("random expressions, seed " + seed, results).expect(Verdict.WRONG, 0).expect(Verdict.REFUSED, 0);
+        new Report("random expressions, seed " + seed, results)
+                .expect(Verdict.WRONG, 0)
+                .expect(Verdict.REFUSED, 0);
     }
 
     /** The one thing in the grammar that is documented as unsupported. */
     private static boolean needsNonFiniteNumeric(Comparison result) {
-        return result.verdict() == Verdict.REFUSED && result.cutline().toString().contains("NaN and infinity of type numeric");
+        return result.verdict() == Verdict.REFUSED
+                && result.cutline().toString().contains("NaN and infinity of type numeric");
     }
 
     private String expand(String text, Dice dice) {

@@ -32,7 +32,9 @@ public final class Folding {
         if (call.args().stream().allMatch(Expr.Literal.class::isInstance)) {
             return evaluate(call);
         }
-        if (Exprs.isStrict(call.op()) && call.args().stream().anyMatch(Folding::isNull) && call.args().stream().noneMatch(Folding::isFailingConstant)) {
+        if (Exprs.isStrict(call.op())
+                && call.args().stream().anyMatch(Folding::isNull)
+                && call.args().stream().noneMatch(Folding::isFailingConstant)) {
             return new Expr.Literal(call.type(), null);
         }
         return switch (call.op()) {
@@ -74,7 +76,9 @@ public final class Folding {
 
     /** Had a call on constants not failed, it would be a literal by now. */
     private static boolean isFailingConstant(Expr expr) {
-        return expr instanceof Expr.Call call && call.op() != Op.NOW && call.args().stream().allMatch(Expr.Literal.class::isInstance);
+        return expr instanceof Expr.Call call
+                && call.op() != Op.NOW
+                && call.args().stream().allMatch(Expr.Literal.class::isInstance);
     }
 
     private static boolean isNull(Expr expr) {

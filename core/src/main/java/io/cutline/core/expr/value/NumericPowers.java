@@ -52,7 +52,11 @@ public final class NumericPowers {
         }
         // The scale hangs on this estimate, so it is rounded as PostgreSQL rounds it.
         int roughScale = Math.clamp(8 - magnitudeOfLn(base.abs()), 0, Numerics.MAX_RESULT_SCALE);
-        double logarithm = ln(base.abs(), ROUGH).setScale(roughScale, RoundingMode.HALF_UP).multiply(exponent).setScale(roughScale, RoundingMode.HALF_UP).doubleValue();
+        double logarithm = ln(base.abs(), ROUGH)
+                .setScale(roughScale, RoundingMode.HALF_UP)
+                .multiply(exponent)
+                .setScale(roughScale, RoundingMode.HALF_UP)
+                .doubleValue();
         if (whole && Math.abs(exponent.doubleValue()) < 1e9) {
             return wholePower(base, exponent.intValue(), logarithm * LOG10_E);
         }
