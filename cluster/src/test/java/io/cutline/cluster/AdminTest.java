@@ -5,6 +5,7 @@ import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.number;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.GroupInfo;
@@ -27,12 +28,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 class AdminTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void everyNodeKnowsAChangeOnceItIsAcknowledged() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
             cluster.awaitGreen();
@@ -67,6 +70,7 @@ class AdminTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anIndexIsCreatedAlthoughTheMetadatasLeaderHasJustDied() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 4).start(0, 1, 2, 3)) {
             cluster.crash(number(cluster.awaitGreen().metadataLeader().orElseThrow()));
@@ -78,6 +82,7 @@ class AdminTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anOperatorCanGoOnWithWhatIsLeft() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
@@ -113,6 +118,7 @@ class AdminTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void theBulletinOutlivesItsLogAndLeavesTheStateAlone() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             int leader = number(cluster.awaitGreen().metadataLeader().orElseThrow());

@@ -3,6 +3,7 @@ package io.cutline.cluster;
 import static io.cutline.cluster.TestCluster.PATIENCE;
 import static io.cutline.cluster.TestCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.Health;
 import java.io.IOException;
@@ -12,12 +13,14 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 class FormingTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void sixNodesFormOneClusterWithFiveVoters() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 6).start(5, 3, 1, 0, 2, 4)) {
             Health health = cluster.awaitGreen();
@@ -31,6 +34,7 @@ class FormingTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aSingleSeedGrowsAndIsNotMisledByAnOldOrEmptyDisk() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
             cluster.awaitGreen();
@@ -59,6 +63,7 @@ class FormingTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void theFirstSeedWipedAfterAPowerCutWaitsForTheOthers() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
@@ -79,6 +84,7 @@ class FormingTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void aFolderOfAnotherClusterAndASecondNodeOfOneNameAreRefused() throws IOException {
         try (TestCluster other = new TestCluster(root.resolve("other"), 1).start(0);
                 TestCluster cluster = new TestCluster(root.resolve("ours"), 2).start(0, 1)) {
@@ -102,6 +108,7 @@ class FormingTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void nodesFindEachOtherAtNewAddresses() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).start(0, 1, 2)) {
             eventually().until(() -> cluster.state().metadata().members().size() == 3);

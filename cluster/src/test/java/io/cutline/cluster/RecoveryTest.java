@@ -3,6 +3,7 @@ package io.cutline.cluster;
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.number;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
@@ -18,12 +19,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
 
 class RecoveryTest {
     @TempDir
     Path root;
 
     @Test
+    @Execution(CONCURRENT)
     void aNewNodeGetsAShareAndADrainedOneGivesUpAll() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
@@ -50,6 +53,7 @@ class RecoveryTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void theCopiesOfANodeThatStaysAwayAreRebuilt() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {
@@ -81,6 +85,7 @@ class RecoveryTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void leadershipIsHandedOverAtAStopAndComesBack() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
@@ -100,6 +105,7 @@ class RecoveryTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void damagedCopiesAreRebuiltFromPeers() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
@@ -128,6 +134,7 @@ class RecoveryTest {
     }
 
     @Test
+    @Execution(CONCURRENT)
     void anOnlyCopyIsNeverReplacedByAnEmptyOne() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();

@@ -71,7 +71,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
         return run(() -> {
             IndexRules.checkName(name);
-            List<GroupInfo> groups = Layout.groups(metadata.sync().get(), settings, new SecureRandom());
+            List<GroupInfo> groups = Layout.groups(metadata.syncPatiently().get(), settings, new SecureRandom());
             change(new Command.CreateIndex(
                     new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
             awaitOpen(name);
@@ -104,7 +104,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> acceptDataLoss(String name) {
         return run(() -> {
-            ClusterState state = metadata.sync().get();
+            ClusterState state = metadata.syncPatiently().get();
             IndexInfo index = state.requireIndex(name);
             Survey survey =
                     new Survey(state, true, copies.ask(state.nodes().keySet()).get());

@@ -36,8 +36,8 @@ public final class Discovery implements AutoCloseable {
     private static final Duration ALONE_AFTER = Duration.ofMillis(1500);
 
     private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
-    /** After joining, a long list of seeds is not greeted in full at each election. */
-    private static final int SEEDS_ONCE_JOINED = 3;
+    /** Of a long list of seeds only so many are greeted, except by a node that might be the founder. */
+    private static final int FEW_SEEDS = 7;
 
     private final NodeInfo self;
     private final List<String> seeds;
@@ -104,12 +104,8 @@ public final class Discovery implements AutoCloseable {
 
     private void greetRound(boolean following) {
         boolean joined = lastState.version() > 0;
-        List<String> asked = following
-                ? List.of()
-                : seeds.stream()
-                        .limit(joined ? SEEDS_ONCE_JOINED : seeds.size())
-                        .toList();
-        List<Optional<Hello>> answers = greet(asked);
+        List<Optional<Hello>> answers = following ? List.of() : greetSeeds(joined);
+        List<String> asked = seeds.subList(0, answers.size());
         List<Hello> others = new ArrayList<>();
         callers.keySet().forEach(address -> others.add(callers.remove(address)));
         if (!following) {
@@ -131,6 +127,19 @@ public final class Discovery implements AutoCloseable {
         if (!refused.isDone()) {
             actOn(round);
         }
+    }
+
+    /** The answers of the first few seeds, or of all. */
+    private List<Optional<Hello>> greetSeeds(boolean joined) {
+        List<Optional<Hello>> answers =
+                new ArrayList<>(greet(seeds.stream().limit(FEW_SEEDS).toList()));
+        if (!joined
+                && answers.stream()
+                        .flatMap(Optional::stream)
+                        .noneMatch(seed -> seed.name().compareTo(self.name()) < 0)) {
+            answers.addAll(greet(seeds.subList(answers.size(), seeds.size())));
+        }
+        return answers;
     }
 
     private void actOn(Round round) {

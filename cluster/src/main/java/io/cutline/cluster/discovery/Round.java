@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * What one round of greetings showed, and what follows from it.
  *
- * @param seeds for each seed, its answer if it gave one
+ * @param seeds for each seed asked, its answer if it gave one. Some go unasked only if this node cannot be the founder
  * @param others the answers of other nodes, and the greetings that came in
  */
 record Round(Hello self, List<Optional<Hello>> seeds, List<Hello> others) {

@@ -81,7 +81,16 @@ public final class MetadataClient implements Catalog {
 
     @Override
     public CompletableFuture<ClusterState> sync() {
-        return callLeader(MetadataCalls.SYNC, state.version(), POLL_TIMEOUT, SYNC_PATIENCE)
+        return sync(SYNC_PATIENCE);
+    }
+
+    /** As {@link #sync}, but it outlasts a slow failover, as a change does. */
+    public CompletableFuture<ClusterState> syncPatiently() {
+        return sync(CHANGE_PATIENCE);
+    }
+
+    private CompletableFuture<ClusterState> sync(Duration patience) {
+        return callLeader(MetadataCalls.SYNC, state.version(), POLL_TIMEOUT, patience)
                 .thenApplyAsync(
                         news -> {
                             hear(news);
@@ -104,7 +113,8 @@ public final class MetadataClient implements Catalog {
     /** Completes when this node, and every other that is responsive, has that version. */
     public CompletableFuture<ClusterState> spread(long version) {
         return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
-                .thenCompose(_ -> state.version() >= version ? CompletableFuture.completedFuture(state) : sync());
+                .thenCompose(
+                        _ -> state.version() >= version ? CompletableFuture.completedFuture(state) : syncPatiently());
     }
 
     private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 final class MetadataMachine implements Machine {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataMachine.class);
     private static final String FILE = "checkpoint";
+    private static final String PINS = "pins";
     private static final int ENTRIES_PER_CHECKPOINT = 500;
     /** A request is resent for seconds only, and this many take far longer. */
     private static final int REMEMBERED_REQUESTS = 4096;
@@ -55,6 +56,7 @@ final class MetadataMachine implements Machine {
     MetadataMachine(Path folder, Runnable onChange) throws IOException {
         this.folder = folder;
         this.onChange = onChange;
+        IOUtils.rm(folder.resolve(PINS));
         read(folder).ifPresent(this::restore);
     }
 
@@ -130,7 +132,7 @@ final class MetadataMachine implements Machine {
 
     @Override
     public synchronized Snapshot snapshot() throws IOException {
-        Path pin = Files.createDirectories(folder.resolve("pins"))
+        Path pin = Files.createDirectories(folder.resolve(PINS))
                 .resolve(UUID.randomUUID().toString());
         verify();
         Files.copy(folder.resolve(FILE), pin);

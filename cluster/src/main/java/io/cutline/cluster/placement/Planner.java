@@ -74,7 +74,9 @@ public final class Planner {
         }
         List<String> target = new ArrayList<>(group.target());
         target.removeIf(node -> isLeaving(group, node));
-        int staying = (int) state.nodes().keySet().stream()
+        // A founding voter counts, although it may not have been listed yet.
+        int staying = (int) Stream.concat(state.nodes().keySet().stream(), group.members().stream())
+                .distinct()
                 .filter(node -> !isLeaving(group, node))
                 .count();
         int wanted =

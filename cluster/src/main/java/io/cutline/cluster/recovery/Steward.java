@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,7 @@ final class Steward {
     private final RaftCopy raft;
     private final Orders orders;
     private final Keeper.Context context;
+    private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
     private long transferFromNanos = System.nanoTime();
 
     Steward(OpenCopy copy, Orders orders, Keeper.Context context) {
@@ -43,6 +46,9 @@ final class Steward {
         try {
             if (status.role() != RaftCopy.Role.LEADER) {
                 postponeTransfer(STEADY_BEFORE_LEADING);
+            } else if (!lastChange.isDone()) {
+                // A change toward a target that was given up cannot be called back, and may yet alter the voters.
+                orders.rest(AFTER_FAILURE);
             } else if (!group.started()) {
                 settle(group);
             } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {
@@ -88,7 +94,16 @@ final class Steward {
         if (current.groups().noneMatch(group::equals) || raft.status().term() != status.term()) {
             return;
         }
-        orders.await(raft.changeMembers(group.target()), group);
+        // A leader that is to go stays a voter and hands over. Its heir's steward removes it, on that node's own fresh
+        // word.
+        lastChange = raft.changeMembers(Stream.concat(group.target().stream(), Stream.of(context.self()))
+                .distinct()
+                .toList());
+        orders.await(lastChange, group);
+        if (!group.target().contains(context.self())) {
+            stepDown(group);
+            return;
+        }
         // Settling lets the old copies be deleted. So the new must be sound, and no later leader may have changed the
         // voters.
         List<String> arrivals = group.target().stream()

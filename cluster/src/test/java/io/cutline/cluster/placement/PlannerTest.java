@@ -84,6 +84,14 @@ class PlannerTest {
         assertThat(world.plan()).as("seed %d", seed).isNotEmpty();
     }
 
+    @Test
+    void foundingVotersStayWhileTheyHaveYetToJoin() {
+        World world = new World(new SplittableRandom(seed), 3);
+        GroupInfo five = world.state.metadata().settledOn(List.of("n0", "n1", "n2", "n3", "n4"));
+        world.state = world.state.withChanges(List.of(new GroupChange(world.state.metadata(), five)));
+        assertThat(world.plan()).isEmpty();
+    }
+
     private static final class World {
         final RandomGenerator random;
         final Set<String> gone = new TreeSet<>();
