@@ -95,7 +95,9 @@ class AdminTest {
             assertRefused(cluster.admin().acceptMetadataLoss(), ErrorCode.BAD_REQUEST);
             cluster.crash(0);
             cluster.write("copied", 40);
+            cluster.node(1).data().checkpointNow();
             cluster.crash(1, 2);
+            Path withTheLostWrites = cluster.copyDisk(1);
             cluster.start(0);
             assertThat(cluster.admin().health().join().status()).isEqualTo(Health.Status.RED);
 
@@ -113,6 +115,10 @@ class AdminTest {
 
             // The others return with the writes that were given up, and must not bring them back.
             cluster.start(1, 2).awaitGreen();
+            cluster.assertEveryCopyHas("copied", 60);
+            cluster.crash(1);
+            cluster.restoreDisk(1, withTheLostWrites);
+            cluster.start(1).awaitGreen();
             cluster.assertEveryCopyHas("copied", 60);
         }
     }
