@@ -1,0 +1,37 @@
+package io.cutline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.client.Json;
+import io.cutline.harness.local.Processes;
+import io.cutline.harness.workload.QueryKind;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchTest {
+    @Test
+    void everyAnswerOfAShortRunIsRight(@TempDir Path dir) throws Exception {
+        Path report = dir.resolve("report.json");
+        String options =
+                "bench --profile small --heap 768m --warmup 0 --duration 8 --connections 30 --join-rate 25 --write-rate 1000"
+                        + " --query latest,spend,top,buyer,search,threeway,idle,export,aggregate";
+        List<String> command = Processes.cutline(options.split(" "));
+        command.addAll(List.of("--json", report.toString()));
+
+        try (var bench = new Program(command, dir)) {
+            assertThat(bench.awaitExit()).as(bench::output).isZero();
+            assertThat(bench.output().lines().toList().getLast())
+                    .matches("RESULT profile=small .* join_p99_ms=[0-9.]+");
+            JsonNode json = Json.parse(Files.readString(report));
+            assertThat(json.required("errors")).as(bench::output).isEmpty();
+            JsonNode checked = json.at("/verdict/checked_by_kind");
+            assertThat(checked).hasSize(QueryKind.values().length);
+            assertThat(checked.valueStream().mapToInt(JsonNode::asInt).sum())
+                    .isEqualTo(json.at("/timed/joins/count").asInt());
+        }
+    }
+}
