@@ -56,3 +56,14 @@ void. `ReplayTest` plants stale, early, duplicated, altered and missing rows.
 
 Against that stub the generator sent `standard`'s 4,080,000 documents in 10 s for 33 CPU-seconds, and used 1.6 cores for
 2,000 joins and 20,000 writes a second.
+
+## The generator's own pauses
+With G1 the generator paused for up to 34 ms at 2,000 joins a second, and such pauses land in the measured p99. ZGC cut
+the p99 of its lateness from 6.5 to 1.9 ms in one pair of short runs at 1,000 a second. But in another run, with a 50 GB
+heap limit, one ZGC collection took 16 s and the run broke down, for a reason I did not find. G1 stays for now. Read the
+report's `sent late by` before believing a p99 of a few tens of milliseconds.
+
+## First runs against the real thing
+No answer was wrong: 471 of 471 on `small`; 1,530 of 1,530 on `small` while a node was killed and came back; 621 checked
+of 4,097 on `standard`, on a machine so overloaded that leaders changed and bulks got 503s. In the run with the kill, some
+light queries took over 4 s after the node was started again. The cause is not yet known.

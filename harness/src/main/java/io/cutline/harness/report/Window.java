@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * completed in it, so that a cluster which falls behind is not credited with the offered rate.
  *
  * @param onVictim queries that were in flight on a node while it was down. They are in no other figure.
- * @param resentJoins queries whose connection broke although no fault was injected there
+ * @param resentJoins other queries whose connection turned out to be broken
  * @param acknowledgedShare of the offered writes; those of unknown outcome count as not saved
  * @param writeStallMillis the longest time that a bulk waited, or that no bulk at all was saved whole
  * @param lateness how long after its planned time the generator sent a request
