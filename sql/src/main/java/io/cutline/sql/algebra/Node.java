@@ -13,7 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** An operator. Those named as in {@code Plan} mean the same. Trees share subtrees, so compare them by identity. */
+/** An operator. Those named as in {@code Plan} mean the same. Trees share subtrees, so hash them by identity. */
 public sealed interface Node {
 
     /** An absent OFFSET or LIMIT. */

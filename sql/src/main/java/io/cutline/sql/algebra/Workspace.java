@@ -37,15 +37,20 @@ public final class Workspace {
         return new Node.Project(input, fresh(values), List.copyOf(values));
     }
 
-    /** The variable that stands for this subquery's value. */
+    /** The variable that stands for this subquery's value: the same one each time. */
     public Ref standIn(Subquery subquery) {
+        Type type = subquery instanceof Subquery.Scalar(Node rows)
+                ? rows.columns().getFirst().type()
+                : Type.BOOLEAN;
+        for (Map.Entry<Integer, Subquery> known : subqueries.entrySet()) {
+            if (known.getValue().equals(subquery)) {
+                return new Ref(known.getKey(), type);
+            }
+        }
         if (subqueries.size() == MAX_SUBQUERIES) {
             throw ErrorCode.TOO_COMPLEX.error("the statement has more than ", MAX_SUBQUERIES, " subqueries");
         }
-        Ref variable = fresh(
-                subquery instanceof Subquery.Scalar(Node rows)
-                        ? rows.columns().getFirst().type()
-                        : Type.BOOLEAN);
+        Ref variable = fresh(type);
         subqueries.put(variable.index(), subquery);
         return variable;
     }

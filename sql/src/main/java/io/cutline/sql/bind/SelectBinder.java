@@ -53,7 +53,7 @@ final class SelectBinder {
         Expr having = terms.condition(select.having(), "HAVING");
         List<SortKey> orderBy = orderBy(query, terms);
         List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
-        select.groupBy().forEach(key -> groupBy(key, from.names(), grouping));
+        select.groupBy().forEach(key -> groupBy(key, scope, terms));
 
         Node rows = Unnester.filter(workspace, from.rows(), where);
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
@@ -124,22 +124,22 @@ final class SelectBinder {
     }
 
     /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
-    private void groupBy(Term term, Names from, Grouping grouping) {
+    private void groupBy(Term term, Scope scope, TermBinder terms) {
         if (term instanceof Term.Row row) {
-            row.items().forEach(item -> groupBy(item, from, grouping));
+            row.items().forEach(item -> groupBy(item, scope, terms));
             return;
         }
         boolean namesInput = term instanceof Term.Name name
-                && Names.find(from.fields(), name.parts().getFirst(), name.at()).isPresent();
+                && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
+                        .isPresent();
         Expr key = (namesInput ? Optional.<Integer>empty() : selected(term, "GROUP BY"))
                 .map(values::get)
-                .orElseGet(() ->
-                        binder.typing().resolved(new TermBinder(binder, outer.nest(from, "GROUP BY")).bind(term)));
-        if (grouping.readsAggregate(List.of(key))) {
+                .orElseGet(() -> binder.typing().resolved(terms.bind(term)));
+        if (scope.aggregates().readsAggregate(List.of(key))) {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
         }
-        grouping.groupBy(key);
+        scope.aggregates().groupBy(key);
     }
 
     /** The column of the result that a term gives the number or the name of. Its type is settled by that. */

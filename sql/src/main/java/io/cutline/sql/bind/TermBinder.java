@@ -27,7 +27,7 @@ final class TermBinder {
     private final Binder binder;
     private final Typing typing;
     private final Scope scope;
-    private final IdentityHashMap<Term, String> subqueryLabels = new IdentityHashMap<>();
+    private final IdentityHashMap<Query, Output> subqueries = new IdentityHashMap<>();
 
     TermBinder(Binder binder, Scope scope) {
         this.binder = binder;
@@ -68,7 +68,8 @@ final class TermBinder {
             case Term.Cast cast -> ownName(cast.operand());
             case Term.Case choice -> ownName(choice.otherwise());
             case Term.Exists _ -> Optional.of("exists");
-            case Term.Scalar _ -> Optional.of(subqueryLabels.get(term));
+            case Term.Scalar scalar ->
+                Optional.of(subquery(scalar.query()).names().getFirst());
             case null, default -> Optional.empty();
         };
     }
@@ -104,7 +105,8 @@ final class TermBinder {
             case Term.Call call ->
                 new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
             case Term.Scalar scalar -> scalar(scalar);
-            case Term.Exists exists -> standIn(new Subquery.Exists(binder.finish(subquery(exists.query()))));
+            case Term.Exists exists ->
+                standIn(new Subquery.Exists(subquery(exists.query()).rows()));
             case Term.Quantified quantified -> quantified(quantified);
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
         });
@@ -188,8 +190,8 @@ final class TermBinder {
         if (output.names().size() != 1) {
             throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
         }
-        subqueryLabels.put(scalar, output.names().getFirst());
-        return standIn(new Subquery.Scalar(binder.finish(output)));
+
+        return standIn(new Subquery.Scalar(output.rows()));
     }
 
     /** A comparison holds for ALL rows unless its opposite holds for ANY. */
@@ -198,7 +200,7 @@ final class TermBinder {
         if (!OPPOSITES.containsKey(term.symbol()) || (term.left() instanceof Term.Row && !symbol.equals("="))) {
             throw SqlException.unsupported("this use of " + term.symbol() + (term.all() ? " ALL" : " ANY"), term.at());
         }
-        Node rows = binder.finish(subquery(term.query()));
+        Node rows = subquery(term.query()).rows();
         List<Expr> operands = items(term.left());
         List<Expr> comparisons = compare(symbol, operands, rows.columns());
         Expr any = standIn(new Subquery.Any(rows, comparisons, Exprs.or(Lists.map(operands, typing::isNull))));
@@ -206,7 +208,10 @@ final class TermBinder {
     }
 
     private Output subquery(Query query) {
-        return new QueryBinder(binder).query(query, scope);
+        return subqueries.computeIfAbsent(query, _ -> {
+            Output output = new QueryBinder(binder).query(query, scope);
+            return new Output(binder.finish(output), output.names());
+        });
     }
 
     private Expr standIn(Subquery subquery) {

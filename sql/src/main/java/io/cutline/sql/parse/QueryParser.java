@@ -7,8 +7,10 @@ import io.cutline.sql.parse.Query.JoinOn;
 import io.cutline.sql.parse.Query.JoinType;
 import io.cutline.sql.parse.Query.SetOperator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
 /** Parses queries and their clauses. */
@@ -18,10 +20,11 @@ final class QueryParser {
 
     private final Tokens tokens;
     private final TermParser terms;
+    private final Map<List<String>, Query> subqueries = new HashMap<>();
 
     QueryParser(Tokens tokens) {
         this.tokens = tokens;
-        this.terms = new TermParser(tokens, () -> tokens.inParentheses(this::query));
+        this.terms = new TermParser(tokens, this::subquery);
     }
 
     Query query() {
@@ -46,6 +49,13 @@ final class QueryParser {
             return new Query(inner.with(), inner.body(), orderBy.isEmpty() ? inner.orderBy() : orderBy, offset, limit);
         }
         return new Query(with, body, orderBy, offset, limit);
+    }
+
+    /** Subqueries that are spelled alike are one object, which is how GROUP BY recognises one from the select list. */
+    private Query subquery() {
+        int start = tokens.mark();
+        Query query = tokens.inParentheses(this::query);
+        return subqueries.computeIfAbsent(tokens.since(start), _ -> query);
     }
 
     private Query.With with() {

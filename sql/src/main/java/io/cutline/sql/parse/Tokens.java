@@ -103,6 +103,17 @@ final class Tokens {
         }
     }
 
+    int mark() {
+        return next;
+    }
+
+    /** The tokens taken since a mark, in a form that is equal wherever they stand. */
+    List<String> since(int mark) {
+        return tokens.subList(mark, next).stream()
+                .map(token -> token.kind() + " " + token.text())
+                .toList();
+    }
+
     boolean seesName() {
         return peek().isWord() && !peek().isIn(RESERVED);
     }

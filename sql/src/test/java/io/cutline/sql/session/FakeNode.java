@@ -1,0 +1,208 @@
+package io.cutline.sql.session;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.cut.Cut;
+import io.cutline.cut.CutLease;
+import io.cutline.cut.Cuts;
+import io.cutline.join.Engine;
+import io.cutline.join.Execution;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** What a session stands on: a catalog, cuts and timers that the test moves, and an engine that runs nothing. */
+final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
+    final List<Engine.Query> queries = new ArrayList<>();
+    final List<Wanted> wanted = new ArrayList<>();
+    /** Gets an element each time that a session begins to wait, for a cut or for rows. */
+    final BlockingQueue<String> waits = new LinkedBlockingQueue<>();
+
+    final AtomicInteger leases = new AtomicInteger();
+    final AtomicInteger executions = new AtomicInteger();
+    Instant now = Instant.parse("2025-01-01T00:00:00Z");
+    boolean cutsStall;
+    boolean rowsStall;
+    boolean catalogLags;
+    Runnable whileAcquiring = () -> {};
+
+    private final Map<Runnable, Duration> timers = new ConcurrentHashMap<>();
+    private ClusterState agreed = ClusterState.EMPTY;
+    private ClusterState known = ClusterState.EMPTY;
+    private long cutId = 100;
+
+    FakeNode() {
+        create("orders", "domain keyword, buyer_id long, status keyword, amount_cents long, created_at date");
+        create(
+                "suppliers",
+                "domain keyword, name text, country keyword, rating double, category keyword, employees integer, verified boolean");
+        create("buyers", "buyer_id long, region keyword, tier keyword");
+    }
+
+    SqlService service() {
+        return new SqlService(this, this, this, this, () -> now);
+    }
+
+    void create(String name, String fields) {
+        put(name, new UUID(0, agreed.version()), fields);
+    }
+
+    void remap(String name, String fields) {
+        put(name, agreed.indices().get(name).uuid(), fields);
+    }
+
+    void drop(String name) {
+        change(indices -> indices.remove(name));
+    }
+
+    private void put(String name, UUID uuid, String fields) {
+        Mapping mapping = new Mapping(Arrays.stream(fields.split(", "))
+                .map(field -> field.split(" "))
+                .map(field -> new Mapping.Field(field[0], FieldType.valueOf(field[1].toUpperCase(Locale.ROOT))))
+                .toList());
+        change(indices ->
+                indices.put(name, new IndexInfo(name, uuid, 0, true, IndexSettings.DEFAULT, mapping, List.of())));
+    }
+
+    private void change(Consumer<Map<String, IndexInfo>> edit) {
+        Map<String, IndexInfo> indices = new TreeMap<>(agreed.indices());
+        edit.accept(indices);
+        agreed = new ClusterState(agreed.version() + 1, Map.of(), indices);
+        known = catalogLags ? known : agreed;
+    }
+
+    /** Fires the timers that were set for no longer than this. */
+    void pass(Duration time) {
+        Map.copyOf(timers).forEach((task, delay) -> {
+            if (delay.compareTo(time) <= 0 && timers.remove(task) != null) {
+                task.run();
+            }
+        });
+    }
+
+    boolean holdsNothing() {
+        return leases.get() == 0 && executions.get() == 0 && timers.isEmpty();
+    }
+
+    @Override
+    public ClusterState state() {
+        return known;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        known = agreed;
+        return CompletableFuture.completedFuture(known);
+    }
+
+    /** Each cut is newer than the last, and has its id for every sequence number. */
+    @Override
+    public CompletableFuture<CutLease> acquire(Wanted request) {
+        wanted.add(request);
+        if (cutsStall) {
+            waits.add("cut");
+            return new CompletableFuture<>();
+        }
+        whileAcquiring.run();
+        Map<UUID, Cut.Numbers> numbers = new HashMap<>();
+        cutId++;
+        agreed.indices().values().forEach(index -> numbers.put(index.uuid(), new Cut.Numbers(0, new long[] {cutId})));
+        Cut cut = new Cut(cutId, numbers);
+        leases.incrementAndGet();
+        return CompletableFuture.completedFuture(new CutLease() {
+            @Override
+            public Cut cut() {
+                return cut;
+            }
+
+            @Override
+            public long ageMillis() {
+                return 7;
+            }
+
+            @Override
+            public void close() {
+                leases.decrementAndGet();
+            }
+        });
+    }
+
+    @Override
+    public Execution start(Engine.Query query) {
+        queries.add(query);
+        executions.incrementAndGet();
+        CompletableFuture<Optional<Batch>> rows =
+                rowsStall ? new CompletableFuture<>() : CompletableFuture.completedFuture(Optional.empty());
+        return new Execution() {
+            @Override
+            public Optional<Batch> next() {
+                if (!rows.isDone()) {
+                    waits.add("rows");
+                }
+                return rows.join();
+            }
+
+            @Override
+            public void cancel(CutlineException reason) {
+                rows.completeExceptionally(reason);
+            }
+
+            @Override
+            public Stats stats() {
+                return new Stats(0, Map.of(), 0, 0, 0);
+            }
+
+            @Override
+            public List<String> analysis() {
+                return List.of("analysis");
+            }
+
+            @Override
+            public void close() {
+                executions.decrementAndGet();
+            }
+        };
+    }
+
+    @Override
+    public List<String> explain(Engine.Query query) {
+        return List.of("explanation");
+    }
+
+    @Override
+    public long nanoTime() {
+        return 0;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        task.run();
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        timers.put(task, delay);
+        return () -> timers.remove(task);
+    }
+}

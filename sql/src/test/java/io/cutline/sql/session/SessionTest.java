@@ -1,0 +1,249 @@
+package io.cutline.sql.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.cut.Cuts;
+import io.cutline.join.Engine;
+import io.cutline.join.plan.Plan;
+import io.cutline.sql.Prepared;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.parse.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SessionTest {
+    private static final String QUERY = "SELECT count(*) FROM orders";
+
+    private final FakeNode node = new FakeNode();
+    private final SqlService service = node.service();
+    private final Session session =
+            service.open(Map.of("user", "ann", "TimeZone", "Asia/Tokyo", "options", "-c cutline.cache=off"));
+
+    @AfterEach
+    void closingFreesEverything() {
+        session.close();
+        assertThat(node.holdsNothing()).isTrue();
+    }
+
+    @Test
+    void settingsReachTheCutAndTheEngine() {
+        run("SET cutline.freshness = latest; SET cutline.min_cut = '55'; SET cutline.max_staleness TO '1.5s';" + QUERY);
+        assertThat(node.wanted.getLast())
+                .extracting(Cuts.Wanted::latest, Cuts.Wanted::leastId, Cuts.Wanted::maxStaleness)
+                .containsExactly(true, 55L, Duration.ofMillis(1500));
+        assertThat(lastQuery().cache()).isFalse();
+        assertThat(run("SET cutline.cache = true; RESET ALL; SHOW cutline.cache"))
+                .containsExactly("SET", "RESET", "off");
+        assertThat(session.reportedSettings())
+                .containsEntry("TimeZone", "UTC")
+                .containsEntry("session_authorization", "ann");
+        fails("SET cutline.freshnes = latest", ErrorCode.UNDEFINED_SETTING);
+        fails("SET cutline.freshness = soon", ErrorCode.BAD_REQUEST);
+        fails("SET TIME ZONE 'Europe/Berlin'", ErrorCode.UNSUPPORTED);
+    }
+
+    @Test
+    void aRollbackUndoesSetAndAnyEndUndoesSetLocal() {
+        assertThat(run("BEGIN; SET statement_timeout = 2000; ROLLBACK; SHOW statement_timeout"))
+                .endsWith("5min");
+        assertThat(run("BEGIN; SET statement_timeout = 2000; SET LOCAL statement_timeout = 5; SHOW statement_timeout"))
+                .endsWith("5ms");
+        assertThat(run("COMMIT; SHOW statement_timeout")).endsWith("2s");
+    }
+
+    @Test
+    void cutsOnlyAdvanceAndTheLastListsEveryNamedIndex() {
+        run(QUERY + "; WITH unused AS (TABLE buyers) " + QUERY + "; SELECT 1");
+        assertThat(node.wanted).extracting(Cuts.Wanted::leastId).containsExactly(0L, 101L);
+        assertThat(run("SHOW cutline.last_cut"))
+                .containsExactly("{\"id\":\"102\",\"age_ms\":7,\"seq_no\":{\"buyers\":[102],\"orders\":[102]}}");
+    }
+
+    @Test
+    void repeatableReadHoldsOneCutAndOneTime() {
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY);
+        node.now = node.now.plusSeconds(1);
+        run("SELECT now() FROM buyers");
+        assertThat(node.queries).extracting(query -> query.cut().id()).containsExactly(101L, 101L);
+        assertThat(lastQuery().params()).isEqualTo(node.queries.getFirst().params());
+        node.create("late", "n long");
+        fails("TABLE late", ErrorCode.CUT_DOES_NOT_COVER);
+        run("ROLLBACK; BEGIN;" + QUERY + ";" + QUERY);
+        assertThat(lastQuery().cut().id()).isEqualTo(103);
+        fails("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ", ErrorCode.ACTIVE_TRANSACTION);
+    }
+
+    @Test
+    void aHeldCutExpiresButNotUnderAnOpenResult() {
+        run("SET statement_timeout = 0; BEGIN ISOLATION LEVEL REPEATABLE READ");
+        Result open = session.run(QUERY).next();
+        node.pass(Duration.ofMinutes(10));
+        assertThat(node.leases).hasValue(1);
+        open.close();
+        assertThat(node.leases).hasValue(0);
+        fails(QUERY, ErrorCode.CUT_DOES_NOT_COVER);
+    }
+
+    @Test
+    void aFailureAbortsTheTransaction() {
+        fails("BEGIN; SELECT nothing FROM orders", ErrorCode.UNDEFINED_COLUMN);
+        assertThat(session.status()).isEqualTo(Session.Status.FAILED);
+        fails("SELECT 1", ErrorCode.IN_FAILED_TRANSACTION);
+        fails("SHOW TimeZone", ErrorCode.IN_FAILED_TRANSACTION);
+        assertThat(run("COMMIT; SELECT 1")).containsExactly("ROLLBACK", "SELECT 0");
+    }
+
+    @Test
+    void aSyntaxErrorKeepsEarlierStatementsFromRunning() {
+        fails("BEGIN; SELEC 1", ErrorCode.SYNTAX_ERROR);
+        assertThat(session.status()).isEqualTo(Session.Status.IDLE);
+        assertThat(run(" ; -- nothing")).isEmpty();
+    }
+
+    @Test
+    void aResultThatWasClosedEarlyDoesNotSeemComplete() {
+        Result result = session.run(QUERY).next();
+        result.close();
+        assertThatExceptionOfType(CutlineException.class).isThrownBy(result::next);
+    }
+
+    @Test
+    void cancelAndTimeoutEndAnyWait() throws InterruptedException {
+        for (boolean forCut : List.of(true, false)) {
+            node.cutsStall = forCut;
+            node.rowsStall = !forCut;
+            assertThat(interrupted(session::cancel)).hasMessageContaining("user request");
+            assertThat(interrupted(() -> node.pass(Duration.ofMinutes(5)))).hasMessageContaining("statement_timeout");
+        }
+        node.rowsStall = false;
+        session.cancel();
+        assertThat(run(QUERY)).containsExactly("SELECT 0");
+    }
+
+    private Throwable interrupted(Runnable interruption) throws InterruptedException {
+        CompletableFuture<?> running = CompletableFuture.runAsync(() -> run(QUERY), Thread::startVirtualThread);
+        node.waits.take();
+        interruption.run();
+        return running.handle((_, failure) -> failure).join();
+    }
+
+    @Test
+    void queriesThatDifferInLiteralsShareAPlanAcrossSessions() {
+        run(
+                "SELECT 1 FROM orders WHERE status = 'open' AND buyer_id IN (1, 2) AND created_at >= TIMESTAMP '1970-01-01'");
+        Plan first = lastQuery().plan();
+        try (Session other = service.open(Map.of())) {
+            other.run(
+                            "select 1 from orders where status='gone' and buyer_id in (3,4) and created_at >= timestamp '1970-01-01 00:00:01'")
+                    .next();
+        }
+        assertThat(lastQuery().plan()).isSameAs(first);
+        assertThat(lastQuery().params()).extracting(Expr.Literal::value).startsWith("gone", 3L, 4L, 1_000_000L);
+    }
+
+    @Test
+    void literalsStayWhereLiftingWouldChangeTheMeaning() {
+        run("SELECT buyer_id = 1 FROM orders GROUP BY buyer_id = 1");
+        run("SELECT 1 FROM orders WHERE true AND '2020-01-01 10:00' BETWEEN created_at::date AND created_at");
+        run("SELECT 1 FROM orders WHERE (1, 1) IN (SELECT buyer_id, amount_cents FROM orders ORDER BY 1, 2)");
+        assertThat(node.queries)
+                .allSatisfy(
+                        query -> assertThat(query.params()).as("only the time").hasSize(1));
+        assertThatExceptionOfType(SqlException.class)
+                .isThrownBy(() -> run("SELECT 1 FROM orders WHERE created_at > 'soon'"));
+    }
+
+    @Test
+    void parametersAreDeclaredOrInferred() {
+        Prepared prepared = session.prepare(
+                "SELECT $2 FROM suppliers WHERE rating > $1 LIMIT $3", Arrays.asList(Type.SMALLINT, null));
+        assertThat(prepared.parameterTypes()).containsExactly(Type.SMALLINT, Type.TEXT, Type.BIGINT);
+        session.execute(prepared, Arrays.asList(4L, null, 10L));
+        assertThat(lastQuery().params()).extracting(Expr.Literal::value).startsWith(4L, null, 10L);
+    }
+
+    @Test
+    void anUnknownNameIsLookedUpAfreshBeforeItIsRefused() {
+        node.catalogLags = true;
+        node.create("fresh", "a long");
+        run("SELECT a FROM fresh");
+        node.remap("fresh", "a long, b long");
+        run("SELECT b FROM fresh");
+        fails("SELECT c FROM fresh", ErrorCode.UNDEFINED_COLUMN);
+    }
+
+    @Test
+    void aPreparedStatementFollowsItsIndex() {
+        Prepared prepared = session.prepare("SELECT tier FROM buyers", List.of());
+        node.create("buyers", "other long, tier keyword");
+        session.execute(prepared, List.of()).close();
+        assertThat(lastQuery().indices())
+                .containsExactly(Map.entry("buyers", node.state().indices().get("buyers")));
+        node.create("buyers", "tier long");
+        assertThatThrownBy(() -> session.execute(prepared, List.of()))
+                .hasMessageContaining("must not change result type");
+        node.drop("buyers");
+        assertThatThrownBy(() -> session.execute(prepared, List.of())).hasMessageContaining("does not exist");
+    }
+
+    @Test
+    void aFieldThatArrivesWithTheCutIsSelected() {
+        node.create("growing", "a long");
+        node.whileAcquiring = () -> node.remap("growing", "a long, b long");
+        run("SELECT * FROM growing");
+        assertThat(lastQuery().plan().types()).hasSize(2);
+    }
+
+    @Test
+    void namedStatementsLastUntilDeallocated() {
+        Prepared prepared = session.prepare(QUERY, List.of());
+        session.remember("a", prepared);
+        assertThat(session.recall("a")).isSameAs(prepared);
+        assertThatThrownBy(() -> session.remember("a", prepared)).hasMessageContaining("already exists");
+        run("DISCARD ALL");
+        fails("DEALLOCATE a", ErrorCode.UNDEFINED_STATEMENT);
+    }
+
+    @Test
+    void onlyExplainAnalyzeRunsTheQuery() {
+        service.warmUp();
+        assertThat(run("EXPLAIN " + QUERY + "; EXPLAIN (ANALYZE, COSTS off) " + QUERY))
+                .containsExactly("explanation", "analysis");
+        assertThat(node.queries).hasSize(1);
+    }
+
+    private Engine.Query lastQuery() {
+        return node.queries.getLast();
+    }
+
+    /** For each statement its first value, or its tag if it gives no rows. */
+    private List<Object> run(String statements) {
+        List<Object> outcomes = new ArrayList<>();
+        session.run(statements).forEachRemaining(result -> {
+            try (result) {
+                outcomes.add(result.next().map(rows -> rows.row(0).getFirst()).orElse(result.tag(0)));
+            }
+        });
+        return outcomes;
+    }
+
+    private void fails(String statements, ErrorCode code) {
+        assertThatExceptionOfType(CutlineException.class)
+                .isThrownBy(() -> run(statements))
+                .extracting(CutlineException::code)
+                .isEqualTo(code);
+    }
+}
