@@ -57,9 +57,12 @@ public final class Dispatcher {
         hedgesSaved = Math.min(MOST_HEDGES_SAVED, hedgesSaved + HEDGES_PER_REQUEST);
     }
 
-    /** The budget keeps hedges from doubling the load of a cluster that is slow because it is overloaded. */
-    synchronized boolean spendHedge() {
-        if (hedgesSaved < 1) {
+    /**
+     * The budget keeps hedges from doubling the load of a cluster that is slow because it is overloaded. Half of it is
+     * kept for requests to nodes that are suspect.
+     */
+    synchronized boolean spendHedge(boolean suspect) {
+        if (hedgesSaved < (suspect ? 1 : MOST_HEDGES_SAVED / 2)) {
             return false;
         }
         hedgesSaved--;

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -31,6 +30,7 @@ public final class FanOut implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
     private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long SILENT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long DEAD_AFTER_NANOS = Duration.ofMillis(3500).toNanos();
     /** Time allowed for a fragment to travel and be decoded. */
     private static final long NANOS_PER_BYTE = 50;
@@ -190,8 +190,8 @@ public final class FanOut implements AutoCloseable {
         Peers.Peer peer = dispatcher.peers.get(attempt.node);
         peer.heard();
         if (page.refusals().isEmpty()) {
-            peer.delayed(Math.max(0, tookNanos - page.work().busyNanos()));
-            pace.record(page.work().busyNanos(), asked.size());
+            peer.delayed(Math.max(0, tookNanos - page.work().cpuNanos()));
+            pace.record(page.work(), asked.size());
         } else {
             peer.delayed(tookNanos + FIRST_WATCH_NANOS);
             traffic = traffic.retried();
@@ -251,12 +251,15 @@ public final class FanOut implements AutoCloseable {
             return;
         }
         peer.ping();
-        hedge(attempt, peer.isSuspect());
+        hedge(attempt, peer.isSuspect(), silentNanos > SILENT_AFTER_NANOS);
         watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
-    /** Leaving a suspect node is free, for a sound one or to retry one. Any other hedge must be overdue, and is paid for. */
-    private void hedge(Attempt attempt, boolean suspect) {
+    /**
+     * A request is hedged once it is overdue or its node is suspect. Only leaving a node that says nothing at all is free:
+     * in an overloaded cluster every node is suspect by turns, but none is silent.
+     */
+    private void hedge(Attempt attempt, boolean suspect, boolean silent) {
         long patienceNanos = pace.patienceNanos(attempt.request.cursors().size())
                 + NANOS_PER_BYTE * job.fragment().size();
         if (!suspect && age(attempt) < patienceNanos) {
@@ -266,13 +269,9 @@ public final class FanOut implements AutoCloseable {
         List<GroupInfo> groups = currentGroups();
         attempt.unhedged()
                 .forEach(part -> assignment.add(part, groups.get(part.group).members()));
-        Map<String, List<Part>> hedges = assignment.partsByNode();
-        boolean overdue = age(attempt) >= patienceNanos;
-        boolean paid = !suspect && !hedges.isEmpty() && dispatcher.spendHedge();
-        hedges.forEach((node, parts) -> {
-            boolean sound = !dispatcher.peers.get(node).isSuspect();
-            boolean free = sound || parts.getFirst().wasSetBackBy(node);
-            if (suspect ? free || (overdue && dispatcher.spendHedge()) : paid && sound) {
+        assignment.partsByNode().forEach((node, parts) -> {
+            boolean promising = !dispatcher.peers.get(node).isSuspect();
+            if (silent || (promising && dispatcher.spendHedge(suspect))) {
                 traffic = traffic.hedged();
                 send(node, parts);
             }

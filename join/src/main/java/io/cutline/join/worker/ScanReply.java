@@ -21,7 +21,8 @@ public sealed interface ScanReply {
 
     record Rows(List<Batch> batches) {}
 
-    record Work(long docsVisited, long busyNanos) {}
+    /** @param cpuNanos the part of {@code busyNanos} that the request's first thread spent on a core */
+    record Work(long docsVisited, long busyNanos, long cpuNanos) {}
 
     record Refusal(int shard, Reason reason) {}
 

@@ -50,8 +50,8 @@ final class ScanTask {
         startNanos = System.nanoTime();
     }
 
-    /** @param arrivedNanos when this node began on the request */
-    ScanReply.Page run(Readers readers, long arrivedNanos) {
+    /** @param stopwatch started by this thread when it began on the request */
+    ScanReply.Page run(Readers readers, Stopwatch stopwatch) {
         try (memory) {
             waiting.addAll(Slice.of(readers.opened(), fragment.batchCount() > 1 ? cores.count() : 1));
             work(false);
@@ -63,8 +63,8 @@ final class ScanTask {
             List<Cursor> remaining = new ArrayList<>(readers.unopened());
             waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
             Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows));
-            ScanReply.Work work = new ScanReply.Work(docsVisited, System.nanoTime() - arrivedNanos);
-            return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, work);
+
+            return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
         }
     }
 

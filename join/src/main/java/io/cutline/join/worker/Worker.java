@@ -101,13 +101,12 @@ public final class Worker implements AutoCloseable {
     }
 
     private ScanReply.Page page(ScanRequest request, Fragments.Entry entry, BooleanSupplier abandoned) {
-        long arrivedNanos = System.nanoTime();
+        Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
         try (Readers readers = new Readers()) {
             OpenFragment fragment = entry.open();
             readers.open(shards, fragment.fragment().target(), request.cursors());
-            ScanReply.Page page =
-                    new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, arrivedNanos);
+            ScanReply.Page page = new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch);
             moreToCome = !page.remaining().isEmpty() && !abandoned.getAsBoolean();
             return page;
         } finally {

@@ -156,13 +156,25 @@ class FanOutTest {
             scans.serviceTime = Duration.ofMillis(i % 40 < 10 ? 400 : 1);
             scans.load(1, BETWEEN_SCANS);
         }
-        List<SimulatedScans.Result> results = exact(scans, "overloaded");
+        assertWithinBudget(exact(scans, "overloaded"));
+    }
+
+    private static void assertWithinBudget(List<SimulatedScans.Result> results) {
         long hedges =
                 results.stream().mapToLong(result -> result.traffic().hedges()).sum();
         long requests = results.stream()
                 .mapToLong(result -> result.traffic().requests())
                 .sum();
         assertThat(hedges).isPositive().isLessThan(requests / 5);
+    }
+
+    @Test
+    void hedgesStayWithinTheBudgetWhenEveryNodeIsSuspectByTurns() {
+        SimulatedScans scans = new SimulatedScans(7);
+        warmUp(scans);
+        scans.sim.network().delayMessages(0.3, Duration.ofMillis(60));
+        scans.load(2000, BETWEEN_SCANS);
+        assertWithinBudget(exact(scans, "late pings"));
     }
 
     @Test

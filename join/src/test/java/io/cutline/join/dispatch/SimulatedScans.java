@@ -153,7 +153,11 @@ final class SimulatedScans {
         Batch batch = new Batch(rows.size(), List.of(Vector.of(Type.BIGINT, rows)));
         Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch)));
         return new ScanReply.Page(
-                packed, remaining, refusals, false, new ScanReply.Work(rows.size(), serviceTime.toNanos()));
+                packed,
+                remaining,
+                refusals,
+                false,
+                new ScanReply.Work(rows.size(), serviceTime.toNanos(), serviceTime.toNanos()));
     }
 
     /** Starts a scan at each interval, and runs until the last has begun. */

@@ -4,6 +4,7 @@ import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
+import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -71,15 +72,12 @@ public final class Values {
 
     /** Equality as GROUP BY has it: NULL equals NULL. */
     public static boolean equal(Vector left, int leftRow, Vector right, int rightRow) {
+        if (left instanceof ObjectVector objects && objects.values()[leftRow] instanceof String text) {
+            return text.equals(((ObjectVector) right).values()[rightRow]);
+        }
         boolean leftNull = left.isNull(leftRow);
         boolean rightNull = right.isNull(rightRow);
-        if (leftNull || rightNull) {
-            return leftNull == rightNull;
-        }
-        if (left instanceof ObjectVector objects && objects.values()[leftRow] instanceof String text) {
-            return text.equals(right.get(rightRow));
-        }
-        return compare(left, leftRow, right, rightRow) == 0;
+        return (leftNull || rightNull) ? leftNull == rightNull : compare(left, leftRow, right, rightRow) == 0;
     }
 
     /** An object whose {@code equals} and {@code hashCode} are those of the boxed value in SQL. Null stays null. */
@@ -107,6 +105,13 @@ public final class Values {
 
     /** Folds one more column into the hash of each row. */
     public static void hashInto(Vector vector, long[] hashes) {
+        if (vector instanceof ObjectVector(Type type, Object[] texts) && type == Type.TEXT) {
+            // The commonest key, without a test of its type for each row.
+            for (int row = 0; row < texts.length; row++) {
+                hashes[row] = hashes[row] * 31 + (texts[row] instanceof String text ? mix(text.hashCode()) : NULL_HASH);
+            }
+            return;
+        }
         for (int row = 0; row < vector.size(); row++) {
             hashes[row] = hashes[row] * 31 + hash(vector, row);
         }
