@@ -82,12 +82,14 @@ final class Applier extends BaseStateMachine {
             return () -> outcome.completeExceptionally(new NotAppended(ErrorCode.UNAVAILABLE, "the term has changed"));
         }
         int flags = header.get();
-        if (!collect(part, flags) || halted || entry.getIndex() <= appliedIndex) {
-            parts.removeIf(_ -> (flags & Part.LAST) != 0);
+        if (!collect(part, flags)) {
             return () -> {};
         }
         byte[] whole = ByteString.copyFrom(parts).toByteArray();
         parts.clear();
+        if (halted || entry.getIndex() <= appliedIndex) {
+            return () -> {};
+        }
         try {
             Object result = (flags & Part.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())

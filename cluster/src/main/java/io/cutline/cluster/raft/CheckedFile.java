@@ -19,14 +19,18 @@ public final class CheckedFile {
 
     public static <T> void write(Path file, Class<T> type, T value) throws IOException {
         byte[] body = Codec.of(type).encode(value);
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        Files.write(
-                draft,
+        replace(
+                file,
                 ByteBuffer.allocate(HEADER_BYTES + body.length)
                         .putInt(checksum(FORMAT_VERSION, body))
                         .putInt(FORMAT_VERSION)
                         .put(body)
                         .array());
+    }
+
+    /** Durably, and all at once. */
+    static void replace(Path file, byte[] bytes) throws IOException {
+        Path draft = Files.write(file.resolveSibling(file.getFileName() + ".new"), bytes);
         IOUtils.fsync(draft, false);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
         IOUtils.fsync(file.getParent(), true);

@@ -156,7 +156,7 @@ final class LogFolder {
     }
 
     private void writeTerm(long term) throws IOException {
-        replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+        CheckedFile.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
     }
 
     /** The last applied entry that names the voters. */
@@ -175,15 +175,7 @@ final class LogFolder {
     }
 
     void writeConfiguration(LogEntryProto entry) throws IOException {
-        replace(configurationFile, entry.toByteArray());
-    }
-
-    private void replace(Path file, byte[] bytes) throws IOException {
-        Path next = file.resolveSibling(file.getFileName() + ".tmp");
-        Files.write(next, bytes);
-        IOUtils.fsync(next, false);
-        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-        IOUtils.fsync(current, true);
+        CheckedFile.replace(configurationFile, entry.toByteArray());
     }
 
     private CorruptCopyException corrupt(String what, Throwable cause) {

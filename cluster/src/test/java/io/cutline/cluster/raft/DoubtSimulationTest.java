@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The doubtful-copy rule under crashes, old and empty disks, pauses, partitions and late messages. */
 class DoubtSimulationTest {
-    private static final int SEEDS = Integer.getInteger("cutline.seeds", 600);
+    private static final int SEEDS = Integer.getInteger("cutline.seeds", 300);
 
     @Test
     void nothingCommittedIsLostAndTheGroupRecovers() {

@@ -1,0 +1,59 @@
+# Ratis over our transport
+
+Ratis elects, keeps the log, counts commits and changes members. The rest of what it offers did not fit, for the reasons
+below. Unless a figure is given, a choice was made from reading its source, and the other way was not built.
+
+## One server for each copy, and restarting it as a tool
+A Ratis server keeps all its groups under one folder and one lifecycle. We give each copy a server of its own, so a copy
+fails, closes and is deleted alone. It also makes a restart cheap to reason about, and we use that wherever Ratis's state
+has to jump: to install a snapshot, and to force a membership. We stop Ratis, change files, and start it through the same
+checks as after a crash. Ratis's own installation clears the log writer's queue from another thread, and wants the files
+in its own folder. The gate outlives the restart, so a lagging copy that the quorum needs does not become doubtful again.
+The price is about ten threads a copy, and up to a second for each stop, because the log writer polls at that interval.
+
+## Transport
+A custom `RpcType` sends votes over our transport, and peers are known by name. For entries we replace Ratis's appender
+(`Replicator`). Its own cannot accept that a follower's log has shrunk, sends no heartbeat while an append is under way,
+and tells a follower of a commit only with the next entry or heartbeat, which would leave scans on followers behind the
+cut. Ours has one append under way, of up to 1 MB, on the write lane. It pings on the control lane while it waits, and
+sends news of a commit after 20 ms if no entry comes to carry it.
+
+`confirmLeadership` is a round of term checks, one message a peer for all the groups that ask together.
+
+## Large entries
+Ratis gives each copy a direct buffer as large as its largest entry. At 20 MB and 20 copies that is 400 MB a node, for a
+rare case. Entries are cut into parts of 256 KB and put together when applied; an entry that was cut short by a change of
+leader is dropped alike on every copy. The buffer is 258 KB.
+
+## Settings
+| setting | value | why |
+| --- | --- | --- |
+| election timeout | 1.0 to 1.4 s | A follower sleeps a whole timeout before it looks, so it notices after 1 to 2.8 s. That leaves room for one split vote in 5 s. |
+| heartbeat | 200 ms | Five may be late before anyone stands. |
+| resigning | no quorum for 1.4 s, seen twice | Ratis checks only when idle, so a busy leader that can send but not hear would stay for ever. |
+| wait after resigning | 1.4 s, from 10 | The copy that resigned may be the only one that can win the roll call. |
+| close after a pause | never, from 60 s | A node was stopped for 65 s and carried on. |
+| log files | 4 MB, one cached | The heap holds the open file and one more. |
+| truncation | behind the durable state, less 8 files | A short absence needs no snapshot. A follower that is catching up holds the log back, by 1 GB at most. |
+| retry cache | 1 s, from 60 | Nothing is retried. Results reach the caller as objects, and are not in it. |
+
+## Files
+Ratis syncs the contents of its files but not their names, so we sync the folder whenever the set of log files has changed,
+before the entries in a new file are acknowledged. Every file is checked before Ratis opens it. A flaw in the last file is
+cut off. It cannot be told from a torn tail, since unsynced pages reach the disk in any order, and it need not be: the cut
+makes an older disk, and every copy starts under that suspicion. A group of one voter has nobody to fetch the rest from,
+and there a flaw in the last file loses the entries after it, with a warning in the log. A flaw elsewhere is corruption.
+Ratis's two small files, the vote and the voters, have no checksum; we notice only damage that stops them parsing.
+
+Ratis's shutdown can spin if the state machine throws during it, and after a failed sync it leaves all but the last entry
+of the batch waiting. So the machine's errors never reach Ratis, and we do not wait on an append once the copy has failed.
+
+## Snapshots
+The leader pushes pieces of 1 MB, each with a CRC-32C, on the bulk lane. One throttle for each node covers both directions,
+since a wiped node is fed by several. The machine takes the files first and the old log is deleted afterwards, so a crash
+in between loses nothing. The entry that names the voters travels with the files. A broken transfer starts again.
+
+## Not done
+A leader whose own disk hangs keeps the lead, and its group's writes wait: Ratis commits nothing that the leader has not
+synced. Resigning on a slow sync would cause elections whenever a shared disk stalls, so it needs a comparison with the
+followers' disks.
