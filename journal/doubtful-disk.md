@@ -66,8 +66,8 @@ The model has no membership change and no snapshots. Those are tested only as si
 
 ## What Ratis did that I did not expect
 These come from reading 3.3.0, except the last.
-- Its leader will not move a follower's next index below what the follower once acknowledged, and its match index only
-  rises. We have our own appender, which resets both when it is shown a nonce.
+- A follower's match index only rises, and a refused heartbeat puts the next index back above it, so an idle leader would
+  never refill a log that has shrunk. We have our own appender, which resets both when it is shown a nonce.
 - A leader elected during a joint configuration writes the new configuration as its first entry, without committing the
   joint one. Swapping a member in one step could then give two quorums that do not meet. We change one voter at a time.
 - A voter holds back its reply until its own election has ended, which a silent peer stretches to a whole timeout. Our

@@ -13,7 +13,7 @@ The price is about ten threads a copy, and up to a second for each stop, because
 
 ## Transport
 A custom `RpcType` sends votes over our transport, and peers are known by name. For entries we replace Ratis's appender
-(`Replicator`). Its own cannot accept that a follower's log has shrunk, sends no heartbeat while an append is under way,
+(`Replicator`). Its own never forgets what a follower acknowledged, sends no heartbeat while an append is under way,
 and tells a follower of a commit only with the next entry or heartbeat, which would leave scans on followers behind the
 cut. Ours has one append under way, of up to 1 MB, on the write lane. It pings on the control lane while it waits, and
 sends news of a commit after 20 ms if no entry comes to carry it.
@@ -53,7 +53,7 @@ The leader pushes pieces of 1 MB, each with a CRC-32C, on the bulk lane. One thr
 since a wiped node is fed by several. The machine takes the files first and the old log is deleted afterwards, so a crash
 in between loses nothing. The entry that names the voters travels with the files. A broken transfer starts again.
 
-## Not done
-A leader whose own disk hangs keeps the lead, and its group's writes wait: Ratis commits nothing that the leader has not
-synced. Resigning on a slow sync would cause elections whenever a shared disk stalls, so it needs a comparison with the
-followers' disks.
+## A leader with a slow disk
+Ratis commits nothing that the leader has not synced, so one hung disk would stop its groups while their heartbeats went
+on. Resigning on any slow sync would cause elections whenever a shared disk stalls. A leader hands over only when a quorum
+of followers synced an entry 1.4 s ago and it still has not.

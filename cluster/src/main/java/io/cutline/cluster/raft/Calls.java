@@ -1,7 +1,6 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.rpc.Rpc;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -33,8 +32,6 @@ final class Calls {
             Map<String, Long> sizes,
             byte[] configuration) {}
 
-    public record Change(UUID group, List<String> members) {}
-
     static final Rpc<Encoded, byte[]> VOTE = Rpc.of("raft.vote", Rpc.Lane.CONTROL, Encoded.class, byte[].class);
     static final Rpc<Encoded, byte[]> STAND = Rpc.of("raft.stand", Rpc.Lane.CONTROL, Encoded.class, byte[].class);
     static final Rpc<Append, AppendReply> APPEND =
@@ -45,7 +42,6 @@ final class Calls {
     static final Rpc<Piece, Rpc.Empty> PIECE = Rpc.of("raft.piece", Rpc.Lane.BULK, Piece.class, Rpc.Empty.class);
     static final Rpc<Install, Rpc.Empty> INSTALL =
             Rpc.of("raft.install", Rpc.Lane.BULK, Install.class, Rpc.Empty.class);
-    static final Rpc<Change, Rpc.Empty> CHANGE = Rpc.of("raft.change", Rpc.Lane.CONTROL, Change.class, Rpc.Empty.class);
 
     private Calls() {}
 

@@ -2,24 +2,22 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.protocol.RaftClientReply;
 
 /** A leader's changes to who votes and who leads. The methods block. */
 final class Membership {
-    /** A new member may have many gigabytes to fetch. */
-    private static final Duration CHANGE_TIMEOUT = Duration.ofHours(1);
-
     private final Wiring wiring;
     private final Proposals proposals;
     private final Supplier<RatisRun> run;
     private final String self;
+    private final AtomicBoolean changing = new AtomicBoolean();
 
     Membership(Wiring wiring, Proposals proposals, Supplier<RatisRun> run) {
         this.wiring = wiring;
@@ -33,9 +31,21 @@ final class Membership {
      * safe only if every old majority meets every new one.
      */
     void change(List<String> members) throws IOException, InterruptedException {
-        if (members.isEmpty()) {
-            throw ErrorCode.BAD_REQUEST.error("a group needs a member");
+        if (!members.contains(self)) {
+            // If it crashed just then, its log would be the best and it could not lead.
+            throw ErrorCode.BAD_REQUEST.error("a leader cannot remove itself: hand over first");
         }
+        if (!changing.compareAndSet(false, true)) {
+            throw ErrorCode.UNAVAILABLE.error("the members of group ", wiring.group(), " are already changing");
+        }
+        try {
+            stepTo(members);
+        } finally {
+            changing.set(false);
+        }
+    }
+
+    private void stepTo(List<String> members) throws IOException, InterruptedException {
         RatisRun ratis = leading();
         List<String> voters = new ArrayList<>(ratis.voters().current());
         for (String member : members) {
@@ -45,18 +55,10 @@ final class Membership {
             }
         }
         for (String voter : List.copyOf(voters)) {
-            if (!members.contains(voter) && !voter.equals(self)) {
+            if (!members.contains(voter)) {
                 voters.remove(voter);
                 require(ratis.setVoters(voters));
             }
-        }
-        if (!members.contains(self)) {
-            // Ratis lets a leader remove itself, but if it crashed just then its log would be the best, and it could
-            // not lead.
-            String heir = members.stream().filter(this::isTrusted).findFirst().orElse(members.getFirst());
-            handOver(heir);
-            Futures.await(wiring.transport()
-                    .call(heir, Calls.CHANGE, new Calls.Change(wiring.group(), members), CHANGE_TIMEOUT));
         }
     }
 

@@ -26,7 +26,8 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
 
     /**
      * On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters, one at a
-     * time. A failure may leave it half done, and calling again carries on.
+     * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is
+     * under way, and if it would remove the leader, which must hand over first.
      */
     CompletableFuture<Void> changeMembers(List<String> members);
 

@@ -41,11 +41,11 @@ final class RatisCopy implements RaftCopy, LogView {
     private final Proposals proposals;
     private final Membership membership;
     private final RollCall rollCall;
+    private final LeaderWatch leaderWatch;
     private final SnapshotReceiver receiver;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile RatisRun run;
     private long upkeeps;
-    private boolean lackedQuorum;
 
     /** A change to the files, made between two runs. */
     private interface Edit {
@@ -83,6 +83,7 @@ final class RatisCopy implements RaftCopy, LogView {
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
         rollCall = new RollCall(group, transport, host.scheduler(), this, gate, admissions);
+        leaderWatch = new LeaderWatch(transport.self(), host.settings());
         receiver = new SnapshotReceiver(log.incoming());
     }
 
@@ -92,6 +93,10 @@ final class RatisCopy implements RaftCopy, LogView {
         wiring.gate().reset();
         rollCall.start();
         scheduleUpkeep();
+    }
+
+    LogFolder folder() {
+        return wiring.folder();
     }
 
     Inbox inbox() {
@@ -254,12 +259,7 @@ final class RatisCopy implements RaftCopy, LogView {
             }
             restart(() -> {});
         }
-        // Twice running, so that a node that wakes from a pause first reads the replies that are waiting.
-        boolean lacksQuorum = run.leadsWithoutQuorum();
-        if (lacksQuorum && lackedQuorum) {
-            run.handOver(Optional.empty());
-        }
-        lackedQuorum = lacksQuorum;
+        leaderWatch.check(run);
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
             run.truncate();
         }

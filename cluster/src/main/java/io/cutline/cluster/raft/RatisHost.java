@@ -46,7 +46,6 @@ public final class RatisHost implements RaftHost {
                 (copy, claim) -> copy.inbox().pledge(claim));
         route(Calls.PIECE, Calls.Piece::group, (copy, piece) -> done(copy.receive(piece)));
         route(Calls.INSTALL, Calls.Install::group, (copy, install) -> done(copy.receive(install)));
-        route(Calls.CHANGE, Calls.Change::group, (copy, change) -> done(copy.changeMembers(change.members())));
     }
 
     private <Q, R> void route(

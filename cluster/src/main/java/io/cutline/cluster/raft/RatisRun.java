@@ -1,7 +1,6 @@
 package io.cutline.cluster.raft;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -108,10 +107,7 @@ final class RatisRun implements AutoCloseable {
 
     /** Whether this copy leads in this term, and has applied all that came before it. */
     boolean leads(long term) {
-        return term() == term
-                && division.getInfo().isLeader()
-                && division.getInfo().isLeaderReady()
-                && term() == term;
+        return term() == term && isLeader() && division.getInfo().isLeaderReady() && term() == term;
     }
 
     Voters voters() {
@@ -139,22 +135,23 @@ final class RatisRun implements AutoCloseable {
         return division.getInfo().isAlive() && division.getRaftLog().isOpened();
     }
 
-    /** Ratis looks at this only when it has been idle for a while, which a leader under load never is. */
-    boolean leadsWithoutQuorum() {
-        List<String> inTouch = new ArrayList<>(List.of(wiring.transport().self()));
-        for (Replicator replicator : link.replicators()) {
-            if (replicator.isInTouch(wiring.settings().longestElectionTimeout())) {
-                inTouch.add(replicator.node());
-            }
-        }
-        return division.getInfo().isLeader() && !voters().isQuorum(inTouch);
+    boolean isLeader() {
+        return division.getInfo().isLeader();
+    }
+
+    long syncedIndex() {
+        return division.getRaftLog().getFlushIndex();
+    }
+
+    Collection<Replicator> replicators() {
+        return link.replicators();
     }
 
     /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares. */
     void truncate() throws IOException {
         applier.refreshDurable();
         long durable = applier.durable().index();
-        long needed = link.replicators().stream()
+        long needed = replicators().stream()
                 .filter(replicator ->
                         replicator.isInTouch(wiring.settings().electionTimeout().multipliedBy(5)))
                 .mapToLong(replicator -> replicator.getFollower().getNextIndex())

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's thread for one follower, with one append under way at a time. It stands in for Ratis's own, which cannot
- * believe that a follower's log has shrunk, and tells a follower of a commit only with the next heartbeat.
+ * A leader's thread for one follower, with one append under way at a time. It stands in for Ratis's own, which never
+ * forgets what a follower has acknowledged, and tells a follower of a commit only with the next heartbeat.
  */
 final class Replicator extends LogAppenderBase {
     private static final Logger LOG = LoggerFactory.getLogger(Replicator.class);
@@ -65,6 +65,10 @@ final class Replicator extends LogAppenderBase {
 
     String node() {
         return node;
+    }
+
+    long matchIndex() {
+        return follower.getMatchIndex();
     }
 
     boolean isCurrent() {

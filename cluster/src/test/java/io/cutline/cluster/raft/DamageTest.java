@@ -75,6 +75,20 @@ class DamageTest {
     }
 
     @Test
+    void aLeaderWhoseDiskHangsHandsOver() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            RatisCopy stuck = (RatisCopy) group.leader("a").copy;
+            // Every sync of the log takes this lock.
+            synchronized (stuck.folder()) {
+                group.write(3, 10);
+                assertThat(group.leader().self()).isNotEqualTo("a");
+            }
+            group.assertWhole();
+        }
+    }
+
+    @Test
     void aTornTailIsCutOffAndFetchedAgain() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.write(5, 1000);

@@ -54,7 +54,9 @@ class MembershipTest {
             group.write(5, 100);
             group.start("b", List.of("a"));
             Node old = group.leader();
-            old.copy.changeMembers(List.of("b")).join();
+            assertThatThrownBy(old.copy.changeMembers(List.of("b"))::join).hasMessageContaining("hand over first");
+            old.copy.changeMembers(List.of("a", "b")).join();
+            group.leader("b").copy.changeMembers(List.of("b")).join();
             assertThat(group.node("b").copy.status().members()).containsExactly("b");
             throughout().until(() -> old.role() == Role.FOLLOWER && group.tryWrite(0));
             group.stop("a");
@@ -70,6 +72,22 @@ class MembershipTest {
             throughout().until(() -> group.node("c").failures.isEmpty());
             group.write(3, 100);
             group.leader().copy.changeMembers(FOUNDERS).join();
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aChangeCannotBeCalledOffBehindItsBack() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            RaftCopy leader = group.leader().copy;
+            List<String> four = List.of("a", "b", "c", "d");
+            CompletableFuture<Void> first = leader.changeMembers(four);
+            CompletableFuture<Void> second = leader.changeMembers(four);
+            assertThatThrownBy(CompletableFuture.anyOf(first, second)::join).hasMessageContaining("already changing");
+            assertThatThrownBy(leader.changeMembers(FOUNDERS)::join).hasMessageContaining("already changing");
+            group.start("d", FOUNDERS);
+            eventually().until(() -> leader.status().members().equals(four));
             group.assertWhole();
         }
     }

@@ -1,0 +1,68 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Ends a leadership that is holding its group up, in two cases that Ratis lets go on. Checked several times a second. */
+final class LeaderWatch {
+    private final String self;
+    private final Duration patience;
+    private boolean lackedQuorum;
+    private long awaitedIndex = -1;
+    private long awaitedSinceNanos;
+
+    LeaderWatch(String self, RaftSettings settings) {
+        this.self = self;
+        patience = settings.longestElectionTimeout();
+    }
+
+    void check(RatisRun run) throws IOException {
+        checkQuorum(run);
+        checkDisk(run);
+    }
+
+    /**
+     * Ratis looks at this only when it is idle, which a leader under load never is. It must be seen twice running, so that
+     * a node that wakes from a pause first reads the replies that are waiting.
+     */
+    private void checkQuorum(RatisRun run) throws IOException {
+        List<String> inTouch = Stream.concat(
+                        Stream.of(self),
+                        run.replicators().stream()
+                                .filter(follower -> follower.isInTouch(patience))
+                                .map(Replicator::node))
+                .toList();
+        boolean lacksQuorum = run.isLeader() && !run.voters().isQuorum(inTouch);
+        if (lacksQuorum && lackedQuorum) {
+            run.handOver(Optional.empty());
+        }
+        lackedQuorum = lacksQuorum;
+    }
+
+    /**
+     * Ratis commits nothing that the leader has not synced. The measure is what a quorum of followers has synced, so a
+     * disk that is slow for everyone causes no election.
+     */
+    private void checkDisk(RatisRun run) throws IOException {
+        long synced = run.syncedIndex();
+        List<Replicator> ahead = run.replicators().stream()
+                .filter(follower -> follower.matchIndex() > synced)
+                .toList();
+        if (!run.voters().isQuorum(ahead.stream().map(Replicator::node).toList())) {
+            awaitedIndex = -1;
+        } else if (synced >= awaitedIndex) {
+            awaitedIndex =
+                    ahead.stream().mapToLong(Replicator::matchIndex).min().orElseThrow();
+            awaitedSinceNanos = System.nanoTime();
+        } else if (System.nanoTime() - awaitedSinceNanos > patience.toNanos()) {
+            awaitedIndex = -1;
+            run.handOver(Optional.of(Collections.max(ahead, Comparator.comparingLong(Replicator::matchIndex))
+                    .node()));
+        }
+    }
+}
