@@ -113,6 +113,9 @@ class AdminTest {
             assertThat(cluster.count("copied")).isEqualTo(60);
             assertThat(cluster.count("single")).isBetween(1L, 59L);
 
+            // Its only copies would spread to the disk that is rolled back below, and rightly stay red.
+            cluster.admin().deleteIndex("single").join();
+
             // The others return with the writes that were given up, and must not bring them back.
             cluster.start(1, 2).awaitGreen();
             cluster.assertEveryCopyHas("copied", 60);
