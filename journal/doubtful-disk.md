@@ -60,7 +60,8 @@ seeds then passed. The order of events is now a test of its own in `GateTest`.
 Five planted bugs must each be caught: no gate, a marker that is not committed, trust on admission, a roll call of a
 majority, and a doubtful copy that confirms a leader. At first two went uncaught in 5,000 seeds. One was planted so badly
 that no leader was ever elected. The other needs a deposed leader that has not noticed, and the model resigned too
-promptly. With slower resignations and a fault that aims at it, all five are caught within the first few seeds.
+promptly. With slower resignations and a fault that aims at it, all five are caught within the first few seeds,
+and the real rule passes 10,000 seeds of that harder mix (`-Dcutline.seeds`).
 
 The model has no membership change and no snapshots. Those are tested only as single stories, on real Ratis.
 

@@ -57,3 +57,25 @@ in between loses nothing. The entry that names the voters travels with the files
 Ratis commits nothing that the leader has not synced, so one hung disk would stop its groups while their heartbeats went
 on. Resigning on any slow sync would cause elections whenever a shared disk stalls. A leader hands over only when a quorum
 of followers synced an entry 1.4 s ago and it still has not.
+
+## Figures
+Single runs on a 32-core machine whose load average was about 90 from other work, so they are rough, and on the high side.
+Three hosts in one JVM over loopback, 24 groups of three, a machine that does nothing, fsync on:
+
+| | |
+| --- | --- |
+| last copy opened to first leader | 88 ms median; 692 ms at worst |
+| idle | 0.76 core and 688 threads for 72 copies. Most is heartbeats; a quarter of the threads' time is Ratis's own polling |
+| 50 entries of 20 KB a second in each group | submit 9 ms median, 77 ms p99; 4.5 cores; 8 MB of heap a copy |
+| term checks for all groups, ten times a second, under that load | 2 ms median, 21 ms p99 |
+| one entry of 20 MB | 427 ms |
+| empty disk to trusted, by a snapshot of 320 MB in 2,003 files | 7.9 s, of which the throttle accounts for 3.2 |
+| the leader of all 24 groups loses its network | new leaders after 1.5 s median, 2.2 s at worst |
+
+At a load average of 300 the same probe fell behind by seconds, yet the failover took 2.3 s at worst.
+
+On three real processes under bulk writes, the longest gap between acknowledged bulks was 1.3 to 2.3 s after a kill, and
+2.4 and 2.5 s when a node that led groups was stopped with SIGSTOP. After killing two nodes or all three it was 9 to 16 s,
+which includes starting the JVMs and opening the shards; I did not measure how it divides. With one node wiped, one old and
+the third down, nothing was acknowledged until the third returned. After that series of faults, the last document of each of
+the 2,569 acknowledged bulks was present, at version 1.
