@@ -78,8 +78,9 @@ so the times are upper bounds. Times include starting the JVM. The index was sma
 On four nodes we also killed one node, or all, in the middle of a drain; paused a node for 20 s; and made every file
 write fail for 10 s, on one node and then on all, by setting the processes' file size limit to zero. The copies failed,
 were reopened with back-off, and the cluster was green 1.7 s and 5.6 s after the limit was lifted. That stands in for a
-full disk, which we have not tried. In both runs the count, and the count on every copy, equalled the acknowledged
-writes: 166,000 and 232,400.
+full disk, which we have not tried. In both runs the index's count equalled the acknowledged writes, 166,000 and
+232,400, and the copies' counts added up to three times that. A third run, after the fix to moves that are called off,
+again killed nodes in the middle of moves. It ended right at 151,000, with no reconfiguration colliding with another.
 
 ## Known limits
 
