@@ -67,3 +67,11 @@ SELECT * FROM (VALUES ('m0', 1), ('m2', 2.5), (NULL, NULL)) v (code, weight) LEF
 error SELECT id FROM sales UNION SELECT code FROM makers
 error SELECT id FROM sales UNION SELECT id, code FROM makers
 unsupported WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 3) SELECT * FROM t
+-- A subquery must not run for rows that never reach it, nor confuse outer values that are equal yet not the same.
+SELECT n, CASE WHEN n <> 0 THEN (SELECT max(part / n) FROM parts) END FROM (VALUES (0), (2), (NULL)) v (n)
+SELECT n, CASE WHEN n = 0 THEN 0 ELSE (SELECT part / n FROM parts ORDER BY part LIMIT 1) END FROM (VALUES (0), (2), (NULL)) v (n)
+SELECT n FROM (VALUES (0), (2), (NULL)) v (n) WHERE n = 0 OR EXISTS (SELECT FROM parts WHERE part / n > 0)
+SELECT n, n <> 0 AND 1 IN (SELECT part / n FROM parts) FROM (VALUES (0), (2), (NULL)) v (n)
+SELECT n, CASE WHEN n > 1 THEN (SELECT count(*) FROM parts WHERE part < n) ELSE -(SELECT count(*) FROM parts WHERE part < n) END FROM (VALUES (1), (2), (NULL)) v (n)
+SELECT (SELECT n::text UNION SELECT 'a' ORDER BY 1 LIMIT 1) FROM (VALUES (1.0), (1.00)) v (n)
+SELECT CASE WHEN code IN (SELECT code FROM makers) THEN 1 END, count(*) FROM sales GROUP BY CASE WHEN code IN (SELECT code FROM makers) THEN 1 END

@@ -1,5 +1,6 @@
 package io.cutline.sql.algebra;
 
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
@@ -10,6 +11,7 @@ import io.cutline.sql.algebra.Decorrelator.Opened;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -26,12 +28,21 @@ final class Domain {
     private final Node outer;
     private final List<Ref> outerColumns;
     private final BitSet outerVariables;
+    /** What a tag holds: the outer columns, then whatever else it takes to tell their values apart. */
+    private final List<Expr> identity;
 
     Domain(Workspace workspace, Node outer, List<Ref> outerColumns) {
         this.workspace = workspace;
         this.outer = outer;
         this.outerColumns = outerColumns;
         this.outerVariables = Terms.variables(outerColumns);
+        this.identity = new ArrayList<>(outerColumns);
+        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
+        Lists.filter(
+                        outerColumns,
+                        column ->
+                                Set.of(Type.DOUBLE, Type.NUMERIC, Type.INTERVAL).contains(column.type()))
+                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
     }
 
     Keyed run(Node subquery) {
@@ -49,11 +60,11 @@ final class Domain {
     }
 
     private Keyed keyed(Tagged tagged) {
-        return new Keyed(tagged.rows(), tagged.tag(), Terms.same(outerColumns, tagged.tag()));
+        return new Keyed(tagged.rows(), tagged.tag(), Terms.same(identity, tagged.tag()));
     }
 
     private Tagged values() {
-        Node values = workspace.project(outer, outerColumns).distinct();
+        Node values = workspace.project(outer, identity).distinct();
         return new Tagged(values, values.columns());
     }
 
@@ -121,7 +132,7 @@ final class Domain {
         if (join.kind() != Kind.FULL) {
             return new Tagged(joined, left.tag());
         }
-        List<Ref> tag = workspace.fresh(outerColumns);
+        List<Ref> tag = workspace.fresh(identity);
         List<Expr> values = new ArrayList<>(join.columns());
         for (int i = 0; i < tag.size(); i++) {
             values.add(Exprs.call(
@@ -138,7 +149,7 @@ final class Domain {
             Tagged tagged = tag(arm);
             return workspace.project(tagged.rows(), Lists.concat(arm.columns(), tagged.tag()));
         });
-        List<Ref> tag = workspace.fresh(outerColumns);
+        List<Ref> tag = workspace.fresh(identity);
         return new Tagged(new Node.Union(Lists.concat(union.columns(), tag), arms), tag);
     }
 

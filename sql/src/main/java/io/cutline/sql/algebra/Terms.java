@@ -59,7 +59,7 @@ public final class Terms {
     }
 
     /** That two rows hold the same values, NULLs included. */
-    public static List<Expr> same(List<Ref> left, List<Ref> right) {
+    public static List<Expr> same(List<? extends Expr> left, List<Ref> right) {
         return IntStream.range(0, left.size())
                 .mapToObj(i -> Exprs.compare(Op.NOT_DISTINCT, left.get(i), right.get(i)))
                 .toList();

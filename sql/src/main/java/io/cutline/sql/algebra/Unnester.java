@@ -9,6 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.join.plan.Plan.Join.Kind;
 import io.cutline.sql.algebra.Decorrelator.Keyed;
 import io.cutline.sql.algebra.Decorrelator.Opened;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +24,10 @@ public final class Unnester {
 
     private final Workspace workspace;
     private final Node base;
-    private final Map<Expr, Expr> joined = new HashMap<>();
+    private final Map<List<Expr>, Expr> joined = new HashMap<>();
+    /** What holds wherever the expression at hand is evaluated: the WHEN of its THEN, for one. */
+    private final List<Expr> guards = new ArrayList<>();
+
     private Node node;
 
     public Unnester(Workspace workspace, Node rows) {
@@ -53,13 +57,37 @@ public final class Unnester {
 
     /** The same value without subqueries, over {@link #node}. */
     public Expr value(Expr expr) {
-        return Exprs.rewrite(expr, part -> {
-            Optional<Subquery> subquery = workspace.subquery(part);
-            if (subquery.isPresent() && !joined.containsKey(part)) {
-                joined.put(part, join(subquery.get()));
+        Optional<Subquery> subquery = workspace.subquery(expr);
+        if (subquery.isPresent()) {
+            List<Expr> use = Lists.concat(guards, List.of(expr));
+            if (!joined.containsKey(use)) {
+                joined.put(use, join(subquery.get()));
             }
-            return subquery.isPresent() ? joined.get(part) : part;
-        });
+            return joined.get(use);
+        }
+        return expr instanceof Expr.Call call && workspace.hasSubquery(call) ? lazily(call) : expr;
+    }
+
+    /** Notes, for each argument, what must hold for it to be reached. */
+    private Expr lazily(Expr.Call call) {
+        int outerGuards = guards.size();
+        List<Expr> args = new ArrayList<>();
+        for (Expr arg : call.args()) {
+            args.add(value(arg));
+            if (call.op() == Op.AND || call.op() == Op.OR) {
+                guards.add(isNot(arg, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
+            } else if (call.op() == Op.CASE && args.size() % 2 == 1) {
+                guards.add(arg);
+            } else if (call.op() == Op.CASE) {
+                guards.add(isNot(guards.removeLast(), Expr.TRUE));
+            }
+        }
+        guards.subList(outerGuards, guards.size()).clear();
+        return new Expr.Call(call.op(), call.type(), args);
+    }
+
+    private static Expr isNot(Expr condition, Expr truth) {
+        return Exprs.not(Exprs.compare(Op.NOT_DISTINCT, condition, truth));
     }
 
     private void keepIf(Expr condition, boolean wanted) {
@@ -158,11 +186,15 @@ public final class Unnester {
         return decorrelator(workspace.reads(rows)).open(rows);
     }
 
-    /** The outer rows may get copied. Those from before any subquery was joined are cheaper, and nearly always do. */
+    /**
+     * The outer rows may get copied. Those from before any subquery was joined are cheaper, and nearly always do. The copy
+     * leaves out rows that never reach the subquery, so that {@code CASE WHEN n <> 0 THEN (SELECT x / n ...)} cannot fail.
+     */
     private Decorrelator decorrelator(BitSet needed) {
         BitSet gained = Terms.variables(node.columns());
         gained.andNot(Terms.variables(base.columns()));
-        return new Decorrelator(workspace, gained.intersects(needed) ? node : base);
+        List<Expr> usable = Lists.filter(guards, guard -> !workspace.hasSubquery(guard) && !Terms.isFragile(guard));
+        return new Decorrelator(workspace, (gained.intersects(needed) ? node : base).where(usable));
     }
 
     /** Strips what cannot change whether there is a row. */
