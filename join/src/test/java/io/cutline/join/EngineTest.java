@@ -27,9 +27,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a query costs, and how it ends when it cannot have what it needs. */
+@Timeout(300)
 class EngineTest {
     private static final int ORDERS = 30_000;
     private static final int SUPPLIERS = 1_000;
@@ -118,6 +120,27 @@ class EngineTest {
             assertThat(TestCluster.rows(execution)).containsExactly(List.of(1800L));
             // The 1,800 orders alone would take 12,000 bytes.
             assertThat(execution.stats().bytesShipped()).isBetween(300L, 8000L);
+        }
+    }
+
+    @Test
+    void keysOnEitherSideOfAMultipleOfTheCapAllMatchOnce() throws IOException {
+        cluster = new TestCluster(folder, TestCluster.SETTINGS);
+        cluster.create("many", MAPPING, 2, 65_000);
+        cluster.load(
+                "many",
+                IntStream.range(0, 200_000)
+                        .mapToObj(i -> List.<Object>of("supplier-" + i, i))
+                        .toList());
+        for (long keys : new long[] {65_000, 65_001, 129_999, 130_001}) {
+            for (Plan.Join.Kind kind : List.of(Plan.Join.Kind.INNER, Plan.Join.Kind.LEFT, Plan.Join.Kind.ANTI)) {
+                try (Execution execution =
+                        cluster.start("n0", count(join(kind, scan("many", keys), scan("many", 200_000))))) {
+                    assertThat(TestCluster.rows(execution))
+                            .containsExactly(List.of(kind == Plan.Join.Kind.ANTI ? 0 : keys));
+                    assertThat(execution.stats().keysPushed()).isEqualTo(keys);
+                }
+            }
         }
     }
 

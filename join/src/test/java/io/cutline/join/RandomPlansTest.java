@@ -14,11 +14,13 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random plans must give the reference's rows, whatever the term cap, the page size and the replies that are lost. */
+@Timeout(600)
 class RandomPlansTest {
     private static final long SEED = Long.getLong("seed", System.nanoTime());
     private static final int PLANS = Integer.getInteger("plans", 400);

@@ -165,14 +165,14 @@ class FanOutTest {
         long requests = results.stream()
                 .mapToLong(result -> result.traffic().requests())
                 .sum();
-        assertThat(hedges).isPositive().isLessThan(requests / 5);
+        assertThat(hedges).isPositive().isLessThanOrEqualTo(50 + (requests - hedges) / 10);
     }
 
     @Test
     void hedgesStayWithinTheBudgetWhenEveryNodeIsSuspectByTurns() {
         SimulatedScans scans = new SimulatedScans(7);
         warmUp(scans);
-        scans.sim.network().delayMessages(0.3, Duration.ofMillis(60));
+        scans.sim.network().delayMessages(0.6, Duration.ofMillis(25));
         scans.load(2000, BETWEEN_SCANS);
         assertWithinBudget(exact(scans, "late pings"));
     }

@@ -1,0 +1,70 @@
+# Each row once, whichever copy gives it
+
+A scan must survive a copy that dies, stalls or lags, with no row repeated or lost, and without redoing what is done.
+
+## Cursors, and one rule
+
+A worker keeps no position. A request holds a cursor for each shard, (key batch, sequence number), which means the same
+on every copy. A reply holds the rows and the cursors that remain. Taking a reply moves the cursors and closes every
+other request that covers a group whose cursors moved. Whatever is left without a request is asked for again.
+
+Retries, hedges, paging and back-pressure are all that rule. A reply may be one aggregate over 160 shards, and so cannot
+be used in part: if a hedge wins for some of its shards, the whole request is dropped.
+
+Streams with a position on the worker were not built. They would save a round trip a page, but would hold readers for
+as long as a client cares to wait, and would need a second mechanism for failover.
+
+A scan in order of sequence number can stop anywhere, but it cannot share batches between shards or read the best rows
+first. The coordinator does not know which kind it needs, so the worker tries the unordered scan, and if the result
+outgrows a page it throws that away and says so. From then on the scan is ordered. The waste is one page for each
+thread that was scanning. An aggregate with too many groups takes the same path, and sends partial results page by page.
+
+A worker keeps the fragment between pages, so keys reach a node once. It drops it when told, or after 10 s unused, and
+a coordinator that was only slow sends it again.
+
+## Choosing copies
+
+Each group goes to the copy that would finish it soonest: the node's recent delay, its open requests, and the CPU time
+that this shape of fragment has taken for a shard. One more node counts as 4 ms, since it must decode and look up the
+keys, so light scans ask few nodes and heavy ones ask all. The 4 ms is a guess, and has not been tuned.
+
+A request that is 20 ms old has its node pinged, which tells a long scan from a paused process. A late ping makes the
+node suspect, and it is avoided until it answers three in time. In the simulation, a node paused for 10 s under 50 scans
+a second makes at most 10 of the 500 scans hedge, and none takes 100 ms.
+
+## Wrong guesses
+
+**Leaving a suspect node need not be budgeted** (d62d52a). I reasoned that few nodes are suspect at once. On six real
+nodes on an overloaded machine, every node was suspect by turns, and each coordinator always found itself sound:
+21,000 hedges in 13,400 queries, just when the cluster could least afford them. The simulation had missed it, because
+its slow nodes answered pings on time. Now (cf0c3e3) only a node that has said nothing at all for 250 ms is left for
+free. Other hedges come from a budget of one for ten requests, and half of what is saved is kept for suspect nodes. The
+next run had 1,037 hedges in 4,118 queries, of some ten requests each. The machine's load was about 110 then, against
+200 to 300 before, so the two runs are not a fair pair. A simulated run with late messages now holds hedges to the
+budget exactly, and the old code fails it. Its first form, with a looser bound, passed on the old code too.
+
+The same commit measures a fragment's weight by CPU time and not by the clock. By the clock, a busy cluster makes every
+scan look heavy, which spreads it, which makes the cluster busier. That was reasoned, and not measured apart.
+
+**A shard is lost once every copy has failed, and the first failure is old** (d62d52a). Seed 88 of the simulation
+failed a scan for which the three copies had never been out together: they had merely each said "behind" once, long
+after an earlier refusal had started the clock. Now (fb715b4) each copy has an unbroken run of failures, and the query
+fails only when the runs overlap for 3 s, or for 15 s if a copy is only behind or busy. Silence is counted in the
+coordinator's own ticks, so one that was itself paused blames nobody.
+
+**No simulated scan may fail.** That was the test's first claim, and seed 21 broke it by piling up faults until all
+three copies of a shard were out for 5.7 s. Failing is right there, so the test was wrong. It keeps its seeds and its
+schedule, and now excuses a failure only if every copy of the named shard was out for the 3 s before it. That version
+found seed 88. It has since passed 3,000 seeds (`-Dseeds=3000`), and fails if a beaten request is left open.
+
+## Heavy beside light
+
+Each request gets a thread at once. One that has run for 50 ms must take 5 ms turns, with no more such threads running
+than there are cores. Turns change only between batches, so a scan that matches nothing keeps its core for a slice of up
+to 2.5 million documents, or one larger shard. Light queries beside a heavy one have not been measured.
+
+## Left open
+
+- One coordinator asks every node. A node that forwards a request would fit the protocol, but none does.
+- A node that has just restarted is used as soon as it answers pings. Only lost hedges mark it as cold.
+- A request that is lost on a live node while the hedge budget is empty waits for its 15 s timeout.
