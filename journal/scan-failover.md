@@ -57,6 +57,15 @@ three copies of a shard were out for 5.7 s. Failing is right there, so the test 
 schedule, and now excuses a failure only if every copy of the named shard was out for the 3 s before it. That version
 found seed 88. It has since passed 3,000 seeds (`-Dseeds=3000`), and fails if a beaten request is left open.
 
+## On real processes
+
+One run of `small` on three nodes, at 50 joins/s and 500 writes/s, with every query sent to the first node. The third
+was killed and restarted, and then the second was paused for 5 s. Of 1,798 timed queries none failed, p99 was 27 ms
+and the slowest took 51 ms. There were 41 hedges and one retry, and all 2,284 answers were right.
+
+With queries sent to all three nodes, an earlier run had light queries of up to 4.4 s after a restart. The run above
+suggests that those were coordinated by the restarted node itself, but that was not traced.
+
 ## Heavy beside light
 
 Each request gets a thread at once. One that has run for 50 ms must take 5 ms turns, with no more such threads running
