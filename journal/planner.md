@@ -69,7 +69,7 @@ A throwaway generator nested subqueries up to three deep in every clause, with o
 operations, over tiny tables of integers and NULLs, and compared a real cluster with PostgreSQL. Before the last two fixes
 13,143 answers were equal, and after them 9,363. None differed, and about half had rows. Another 201 queries (0.9%) were
 refused for needing more than 5,000 operators: copies multiply, since each level of `IN` makes three and a domain makes
-another. Those that we read had a dozen or more SELECTs. Sharing those copies too would lift the limit, at the price of
+another. The five that we read were each over 1,000 characters long. Sharing those copies too would lift the limit, at the price of
 pushdown into them.
 
 ### Still unlike PostgreSQL
