@@ -23,6 +23,7 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.store.LuceneShardStore;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -45,7 +46,7 @@ public final class ClusterNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts;
 
     private final NettyTransport transport;
-    private final ShardStore shardStore;
+    private final LuceneShardStore shardStore;
     private final Discovery discovery;
     private final MetadataClient catalog;
     private final MetadataService metadata;
@@ -78,6 +79,9 @@ public final class ClusterNode implements AutoCloseable {
         admin = own(new ClusterAdmin(catalog, discovery::roster, new CopyCalls(transport), documents));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
+        Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)
+                .baseUnit("bytes")
+                .register(meters);
         discovery.start(catalog::leader);
         catalog.start();
     }

@@ -84,6 +84,7 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo old = state.requireIndex(index);
+            // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
             Mapping mapping = old.mapping().with(fields);
             IndexRules.checkFields(mapping);

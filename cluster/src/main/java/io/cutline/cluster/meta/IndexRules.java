@@ -11,8 +11,10 @@ import java.util.Map;
 
 /** What an index may be called, and how large it may be. */
 public final class IndexRules {
+    /** For the index as a whole, however many requests added them. */
+    public static final int MAX_FIELDS = 1000;
+
     private static final int MAX_NAME_BYTES = 255;
-    private static final int MAX_FIELDS = 1000;
     /** Each shard costs heap, file handles and memory maps, even when empty. */
     private static final int MAX_SHARDS_PER_NODE = 3000;
 

@@ -65,13 +65,26 @@ class MetadataMachineTest {
     @Test
     void tooLongANameOrTooManyFieldsAreRefused() throws IOException {
         assertRefused(create("é".repeat(128), Mapping.EMPTY), ErrorCode.BAD_INDEX_NAME);
-        assertRefused(
-                create(
-                        "a",
-                        new Mapping(IntStream.range(0, 1001)
-                                .mapToObj(i -> new Mapping.Field("f" + i, FieldType.LONG))
-                                .toList())),
-                ErrorCode.BAD_REQUEST);
+        assertRefused(create("a", new Mapping(fields(0, 1001))), ErrorCode.BAD_REQUEST);
+    }
+
+    @Test
+    void theLimitOnFieldsCountsThoseThatTheIndexHasAlready() throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        apply(machine, create("a", new Mapping(fields(0, 600))));
+        assertThat(apply(machine, addFields("a", 500, 1000))).isInstanceOf(MetadataMachine.Done.class);
+        assertThat(apply(machine, addFields("a", 1000, 1001))).isInstanceOf(MetadataMachine.Refused.class);
+        assertThat(machine.state().requireIndex("a").mapping().fields()).hasSize(1000);
+    }
+
+    private static MetadataMachine.Request addFields(String index, int from, int to) {
+        return new MetadataMachine.Request(UUID.randomUUID(), new Command.PutMapping(index, fields(from, to)));
+    }
+
+    private static List<Mapping.Field> fields(int from, int to) {
+        return IntStream.range(from, to)
+                .mapToObj(i -> new Mapping.Field("f" + i, FieldType.LONG))
+                .toList();
     }
 
     private void assertRefused(MetadataMachine.Request request, ErrorCode code) throws IOException {

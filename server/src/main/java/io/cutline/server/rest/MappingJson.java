@@ -2,6 +2,7 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.cluster.meta.IndexRules;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
@@ -15,7 +16,6 @@ import java.util.Map;
 
 /** A mapping as JSON, where objects nest and a {@link Mapping} has dotted names. */
 final class MappingJson {
-    private static final int MAX_FIELDS = 1000;
     private static final int MAX_NAME_LENGTH = 255;
 
     /** Options that may be given, and the values that describe what happens anyway. */
@@ -62,8 +62,8 @@ final class MappingJson {
                 fields.add(new Mapping.Field(name, type(name, type)));
                 checkOptions(definition, name, "type");
             }
-            if (fields.size() > MAX_FIELDS) {
-                throw ErrorCode.BAD_DOCUMENT.error("a mapping may have at most ", MAX_FIELDS, " fields");
+            if (fields.size() > IndexRules.MAX_FIELDS) {
+                throw ErrorCode.BAD_DOCUMENT.error("a mapping may have at most ", IndexRules.MAX_FIELDS, " fields");
             }
         }
     }
