@@ -36,17 +36,16 @@ final class RandomJoins {
 
     private String statement() {
         while (dice.percent(12)) {
-            Relation body = query(0);
+            Relation body = query(0, List.of());
             definitions.add("w" + named.size() + " AS (" + body.sql() + ")");
             named.add(body.withSql("w" + named.size()));
         }
         return (named.isEmpty() ? "" : "WITH " + String.join(", ", definitions) + " ")
-                + query(dice.percent(25) ? 2 : 1).sql();
+                + query(dice.percent(25) ? 2 : 1, List.of()).sql();
     }
 
     /** Its columns are named c0, c1 and so on. The depth is how far subqueries may still nest. */
-    private Relation query(int depth) {
-        Relation query = select(depth);
+    private Relation query(int depth, List<Term> outer) { Relation query = select(depth, outer);
         if (dice.percent(10)) {
             Relation other = from(0, 1);
             List<Term> outputs = query.columns().stream()
@@ -54,7 +53,7 @@ final class RandomJoins {
                     .toList();
             query = new Relation(
                     query.sql() + dice.pick(" UNION ", " UNION ALL ") + "SELECT " + list(outputs) + " FROM "
-                            + other.sql() + where(other.columns(), List.of(), 0),
+                            + other.sql() + where(other.columns(), outer, 0),
                     query.columns(),
                     query.rows() + other.rows());
         }
@@ -68,19 +67,19 @@ final class RandomJoins {
         return term.kind() == kind ? term : terms.valueLike(kind, List.of());
     }
 
-    private Relation select(int depth) {
-        Relation from = from(depth, 4);
+    private Relation select(int depth, List<Term> outer) { Relation from = outer.isEmpty() ? from(depth, 4) : small(outer);
         List<Term> scope = from.columns();
-        String tail = " FROM " + from.sql() + where(scope, List.of(), depth);
+        String tail = " FROM " + from.sql() + where(scope, outer, depth);
         List<Term> outputs = new ArrayList<>();
         if (dice.percent(40)) {
             List<Term> keys = dice.percent(25) ? List.of() : dice.several(2, () -> dice.pick(scope));
             outputs.addAll(keys);
             outputs.addAll(dice.several(3, () -> terms.aggregate(scope)));
             tail += keys.isEmpty() ? "" : " GROUP BY " + list(keys);
-            tail += dice.percent(20) ? " HAVING " + terms.test(outputs) : "";
+            tail += dice.percent(25) ? " HAVING " + having(keys, outputs, depth) : "";
         } else {
-            outputs.addAll(dice.several(4, () -> output(scope, depth)));
+            List<Term> visible = dice.percent(25) ? concat(scope, outer) : scope;
+outputs.addAll(dice.several(4, () -> output(visible, depth)));
         }
         List<Term> columns = new ArrayList<>();
         List<String> items = new ArrayList<>();
@@ -90,6 +89,12 @@ final class RandomJoins {
         }
         return new Relation(
                 "SELECT " + (dice.percent(12) ? "DISTINCT " : "") + list(items) + tail, columns, from.rows());
+    }
+
+    private String having(List<Term> keys, List<Term> outputs, int depth) {
+        // To PostgreSQL _id is a function of the whole row, which a subquery may not read once rows are grouped.
+        List<Term> columns = keys.stream().filter(key -> !key.sql().endsWith("_id")).toList();
+        return depth > 0 && !columns.isEmpty() && dice.percent(30) ? subqueryTest(columns, 0) : terms.test(outputs);
     }
 
     private Term output(List<Term> scope, int depth) {
@@ -119,27 +124,31 @@ final class RandomJoins {
     private Relation from(int depth, int mostTables) {
         Relation joined = source(depth);
         for (int more = dice.below(mostTables); more > 0; more--) {
-            joined = join(joined, dice.percent(10) ? nestedJoin() : source(depth));
+            joined = join(joined, dice.percent(10) ? nestedJoin() : source(depth), depth);
         }
         return joined;
     }
 
     private Relation nestedJoin() {
-        Relation joined = join(source(0), source(0));
+        Relation joined = join(source(0), source(0), 0);
         return joined.withSql("(" + joined.sql() + ")");
     }
 
     private Relation source(int depth) {
-        String alias = "r" + aliases++;
         Relation source;
         if (!named.isEmpty() && dice.percent(40)) {
             source = dice.pick(named);
         } else if (depth > 0 && dice.percent(15)) {
-            Relation derived = query(depth - 1);
+            Relation derived = query(depth - 1, List.of());
             source = derived.withSql("(" + derived.sql() + ")");
         } else {
             source = table();
         }
+        return aliased(source);
+    }
+
+    private Relation aliased(Relation source) {
+        String alias = "r" + aliases++;
         return new Relation(
                 source.sql() + " " + alias,
                 source.columns().stream()
@@ -163,9 +172,7 @@ final class RandomJoins {
         return new Relation(RandomTables.NAMES.get(table), columns, RandomTables.SIZES.get(table));
     }
 
-    private Relation join(Relation left, Relation right) {
-        List<Term> scope =
-                Stream.concat(left.columns().stream(), right.columns().stream()).toList();
+    private Relation join(Relation left, Relation right, int depth) { List<Term> scope = concat(left.columns(), right.columns());
         String kind =
                 dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN ");
         double pairs = left.rows() * right.rows();
@@ -188,14 +195,16 @@ final class RandomJoins {
             }
         }
         if (needsKey || rows > MAX_ROWS) {
-            return join(left, source(0));
+            return join(left, source(0), depth);
         }
         while (conditions.isEmpty() || dice.percent(25)) {
             conditions.add(terms.condition(
                     () -> dice.percent(50) ? terms.test(scope) : link(right.columns(), left.columns())));
         }
-        return new Relation(
-                left.sql() + kind + right.sql() + " ON " + String.join(" AND ", conditions),
+        if (depth > 0 && rows < MAX_ROWS / 4 && dice.percent(6)) {
+            conditions.add(subqueryTest(dice.pick(List.of(left.columns(), right.columns(), scope)), 0));
+        }
+        return new Relation(left.sql() + kind + right.sql() + " ON " + String.join(" AND ", conditions),
                 scope,
                 Math.max(rows, Math.max(left.rows(), right.rows())));
     }
@@ -258,10 +267,23 @@ final class RandomJoins {
         return first.in("(SELECT #" + tail + orderBy(1) + " LIMIT 1)", first.kind());
     }
 
-    /** Small enough for PostgreSQL to run once for each outer row. */
+    /** What a subquery reads: sometimes a derived table that is itself correlated. */
     private Relation inner(List<Term> outer) {
+        if (dice.percent(20)) {
+            Relation derived = query(0, outer);
+            return aliased(derived.withSql("(" + derived.sql() + ")"));
+        }
+        return small(outer);
+    }
+
+    /** Small enough for PostgreSQL to run once for each outer row. */
+    private Relation small(List<Term> outer) {
         Relation from = from(0, dice.percent(25) ? 2 : 1);
-        return from.rows() * outer.size() <= MAX_ROWS * 2 ? from : inner(outer);
+        return from.rows() * outer.size() <= MAX_ROWS * 2 ? from : small(outer);
+    }
+
+    private static List<Term> concat(List<Term> first, List<Term> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
     }
 
     private static String list(List<?> items) {

@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,8 +28,17 @@ class SqlCasesTest {
     @ParameterizedTest(name = "{0}")
     @MethodSource("layouts")
     void everyCaseEndsAsItSays(Layout layout, Twins twins) throws SQLException {
-        twins.load(Fixture.tables(twins.postgres(), Resources.read("sql/tables.sql")), layout);
-        List<String> lines = FILES.stream()
+        run("tables", FILES, layout, twins);
+    }
+
+    @Test
+    void joinsPastTheDefaultCapOnTerms(Twins twins) throws SQLException {
+        run("large-tables", List.of("large"), Layout.ORDINARY, twins);
+    }
+
+    private static void run(String tables, List<String> files, Layout layout, Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), Resources.read("sql/" + tables + ".sql")), layout);
+        List<String> lines = files.stream()
                 .flatMap(file -> Resources.read("sql/" + file + ".sql").lines())
                 .filter(line -> !line.isBlank() && !line.startsWith("--"))
                 .toList();

@@ -20,16 +20,16 @@ class SqlLogicTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        // script, one query in every, refused
+        // script, one query in every, refused (all for the type real)
         "select1, 4, 0",
         "select2, 4, 0",
         "select3, 12, 0",
         "select4, 12, 0",
         "select5, 12, 0",
-        "random/aggregates/slt_good_0, 20, 0",
-        "random/expr/slt_good_0, 20, 0",
-        "random/groupby/slt_good_0, 20, 0",
-        "random/select/slt_good_0, 20, 0",
+        "random/aggregates/slt_good_0, 20, 10",
+        "random/expr/slt_good_0, 20, 12",
+        "random/groupby/slt_good_0, 20, 1",
+        "random/select/slt_good_0, 20, 2",
         "index/commute/100/slt_good_0, 41, 0",
         "index/in/100/slt_good_0, 41, 0",
         "index/orderby/100/slt_good_0, 41, 0"
@@ -47,9 +47,8 @@ class SqlLogicTest {
                 .toList();
 
         Report report = new Report(script, twins.compare(slice)).expect(Verdict.WRONG, 0);
-        if (!WHOLE) {
-            report.expect(Verdict.REFUSED, refused);
-        }
+        long usingReal = slice.stream().filter(query -> query.sql().contains("AS REAL")).count();
+        report.expect(Verdict.REFUSED, WHOLE ? (int) usingReal : refused);
     }
 
     /** A record is its conditions, a heading, its SQL, and for a query a line of dashes and the result. */

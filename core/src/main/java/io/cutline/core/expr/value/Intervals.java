@@ -59,7 +59,7 @@ public final class Intervals {
     private static Interval scale(Interval a, DoubleUnaryOperator scaling) {
         double months = scaling.applyAsDouble(a.months());
         double days = scaling.applyAsDouble(a.days());
-        if (!(Math.abs(months) <= Integer.MAX_VALUE && Math.abs(days) <= Integer.MAX_VALUE)) {
+        if (!(months >= -0x1p31 && months < 0x1p31 && days >= -0x1p31 && days < 0x1p31)) {
             throw outOfRange();
         }
         double spiltDays = toMillionths(months % 1 * DAYS_PER_MONTH);
