@@ -55,3 +55,10 @@ SELECT * FROM makers m LEFT JOIN nothings n USING (code)
 SELECT * FROM nothings n FULL JOIN makers m ON n.id = m.id
 SELECT count(*) FROM makers, nothings
 SELECT s.id FROM sales s JOIN makers m ON s.code = m.code WHERE m.country = ?{text FR} AND s.at >= ?{any 2024-01-01} AND s.qty > ?{long 0}
+
+-- A key or condition that would fail on rows which an earlier condition drops
+SELECT s.id, p.id FROM sales s JOIN parts p ON 10 / s.qty = p.id WHERE s.qty <> 0
+SELECT d.id, p.id FROM (SELECT id, part::int AS part FROM sales WHERE part < 100) d JOIN parts p USING (part)
+SELECT s.id, p.id FROM sales s JOIN parts p ON s.part = p.part AND p.id / s.qty = 0
+SELECT * FROM (SELECT id, 10 / qty AS q FROM sales WHERE qty <> 0) d WHERE q > 1
+SELECT s.id, p.id FROM sales s LEFT JOIN parts p ON s.part = p.part AND s.qty + p.id > 4

@@ -75,3 +75,23 @@ SELECT n, n <> 0 AND 1 IN (SELECT part / n FROM parts) FROM (VALUES (0), (2), (N
 SELECT n, CASE WHEN n > 1 THEN (SELECT count(*) FROM parts WHERE part < n) ELSE -(SELECT count(*) FROM parts WHERE part < n) END FROM (VALUES (1), (2), (NULL)) v (n)
 SELECT (SELECT n::text UNION SELECT 'a' ORDER BY 1 LIMIT 1) FROM (VALUES (1.0), (1.00)) v (n)
 SELECT CASE WHEN code IN (SELECT code FROM makers) THEN 1 END, count(*) FROM sales GROUP BY CASE WHEN code IN (SELECT code FROM makers) THEN 1 END
+
+-- Rarer shapes
+SELECT m.id, d.n FROM makers m, LATERAL (SELECT count(*) AS n FROM sales s WHERE s.code = m.code) d
+SELECT m.id, d.id FROM makers m LEFT JOIN LATERAL (SELECT id FROM sales s WHERE s.code = m.code ORDER BY id DESC LIMIT 2) d ON d.id > 1
+SELECT code, (SELECT max(s.qty) + count(*) FROM parts) FROM sales s GROUP BY code
+SELECT id, (SELECT count(*) FROM sales s FULL JOIN parts p ON s.part = p.part AND s.code = m.code) FROM makers m
+SELECT id, (SELECT sum(m.id + s.id) FROM sales s WHERE s.paid) FROM makers m
+SELECT id, (SELECT m.rating::text) FROM makers m WHERE id < 4
+SELECT id, (SELECT (n / 3)::text FROM parts WHERE id = 0) FROM (SELECT id, CASE WHEN id < 2 THEN 1.0 ELSE 1.000000000000000000000000 END AS n FROM parts) d
+SELECT id, (SELECT DISTINCT country FROM sales s WHERE s.code = m.code AND s.part = 1) FROM makers m
+SELECT id FROM sales s WHERE qty <> 0 AND EXISTS (SELECT 1 FROM parts p WHERE p.id = 10 / s.qty)
+SELECT id, CASE WHEN qty <> 0 THEN (SELECT count(*) FROM parts p WHERE p.id < 10 / s.qty) END FROM sales s
+SELECT id, coalesce(id, (SELECT id FROM makers)) FROM sales
+SELECT id FROM sales WHERE 1 IN (SELECT 1) AND NOT NULL::int IN (SELECT id FROM nothings) AND 'm0' IN (SELECT code FROM makers)
+SELECT id FROM sales WHERE (SELECT max(id) FROM parts) IN (SELECT id FROM makers WHERE id > sales.id)
+SELECT id FROM sales WHERE id BETWEEN (SELECT min(part) FROM parts) AND (SELECT max(part) FROM parts)
+SELECT count(*) FROM (SELECT 1 / qty AS unused FROM sales) d
+SELECT (SELECT count(*) FROM makers m WHERE m.code = s.code) AS n, count(*) FROM sales s GROUP BY 1
+SELECT DISTINCT (SELECT min(name) FROM makers m WHERE m.code = s.code) FROM sales s ORDER BY 1
+SELECT id FROM sales ORDER BY id LIMIT (SELECT count(*) FROM parts)

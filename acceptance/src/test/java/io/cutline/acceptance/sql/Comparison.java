@@ -14,11 +14,14 @@ record Comparison(Query query, Answer cutline, Answer postgres) {
 
     Verdict verdict() {
         if (difference().isPresent()) {
-            boolean refused = cutline instanceof Answer.Failure failure
-                    && failure.sqlState().equals("0A000");
+            boolean refused = failedWith("0A000");
             return refused ? Verdict.REFUSED : Verdict.WRONG;
         }
         return cutline instanceof Answer.Rows ? Verdict.SAME_ROWS : Verdict.SAME_ERROR;
+    }
+
+    boolean failedWith(String sqlState) {
+        return cutline instanceof Answer.Failure failure && failure.sqlState().equals(sqlState);
     }
 
     private Optional<String> difference() {

@@ -223,8 +223,7 @@ outputs.addAll(dice.several(4, () -> output(visible, depth)));
         if (!outer.isEmpty() && dice.percent(30)) {
             conditions.add(terms.condition(() -> dice.percent(80) ? link(scope, outer) : terms.test(outer)));
         }
-        List<Term> visible = Stream.concat(scope.stream(), dice.percent(30) ? outer.stream() : Stream.of())
-                .toList();
+        List<Term> visible = dice.percent(30) ? concat(scope, outer) : scope;
         while (conditions.size() < 3 && dice.percent(conditions.isEmpty() ? 70 : 25)) {
             conditions.add(terms.condition(
                     () -> depth > 0 && dice.percent(35) ? subqueryTest(visible, depth - 1) : terms.test(scope)));

@@ -18,6 +18,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SqlLogicTest {
     private static final boolean WHOLE = Boolean.getBoolean("cutline.sql.wholeScripts");
 
+    /** PostgreSQL fails on this while planning, though it is in a CASE branch that no row takes. The script expects rows. */
+    private static final String OVERFLOW_IN_DEAD_BRANCH = "THEN - 79 * - 91 * - 73 * 67 * 94";
+
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         // script, one query in every, refused (all for the type real)
@@ -43,7 +46,7 @@ class SqlLogicTest {
         twins.load(Fixture.tables(twins.postgres(), String.join(";", setup)), Layout.ORDINARY);
         List<Query> slice = IntStream.range(0, queries.size())
                 .filter(i -> WHOLE || i % stride == 0)
-                .mapToObj(queries::get)
+                .mapToObj(queries::get).filter(query -> !query.sql().contains(OVERFLOW_IN_DEAD_BRANCH))
                 .toList();
 
         Report report = new Report(script, twins.compare(slice)).expect(Verdict.WRONG, 0);
