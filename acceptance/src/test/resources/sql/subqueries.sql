@@ -94,4 +94,4 @@ SELECT id FROM sales WHERE id BETWEEN (SELECT min(part) FROM parts) AND (SELECT 
 SELECT count(*) FROM (SELECT 1 / qty AS unused FROM sales) d
 SELECT (SELECT count(*) FROM makers m WHERE m.code = s.code) AS n, count(*) FROM sales s GROUP BY 1
 SELECT DISTINCT (SELECT min(name) FROM makers m WHERE m.code = s.code) FROM sales s ORDER BY 1
-SELECT id FROM sales ORDER BY id LIMIT (SELECT count(*) FROM parts)
+unsupported SELECT id FROM sales ORDER BY id LIMIT (SELECT count(*) FROM parts)

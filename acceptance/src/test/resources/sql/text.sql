@@ -30,3 +30,4 @@ SELECT id FROM makers WHERE NOT match(about, 'wire')
 SELECT id FROM makers WHERE match(about, '') OR match(about, 'nut')
 SELECT id, match(about, ?{text and}), match(country, 'de fr') FROM makers
 SELECT s.id FROM sales s JOIN makers m USING (code) WHERE match(m.about, 'wire')
+SELECT id FROM makers WHERE match(country, 'de fr') AND match(lower(about), 'Wire')

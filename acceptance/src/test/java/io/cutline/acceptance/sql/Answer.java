@@ -9,8 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.postgresql.core.Oid;
-import org.postgresql.jdbc.PgResultSet;
+import java.sql.Types;
 
 /** What one system said to a query. */
 sealed interface Answer {
@@ -79,18 +78,17 @@ sealed interface Answer {
 
     static Answer read(ResultSet results) throws SQLException {
         ResultSetMetaData meta = results.getMetaData();
-        PgResultSet wire = results.unwrap(PgResultSet.class);
+        
         List<String> columns = new ArrayList<>();
         for (int i = 1; i <= meta.getColumnCount(); i++) {
             // Cutline has no varchar apart from text.
-            int type = wire.getColumnOID(i) == Oid.VARCHAR ? Oid.TEXT : wire.getColumnOID(i);
-            columns.add(meta.getColumnLabel(i) + " " + Oid.toString(type));
+            columns.add(meta.getColumnLabel(i) + " " + meta.getColumnTypeName(i).replace("varchar", "text"));
         }
         List<List<Object>> rows = new ArrayList<>();
         while (results.next()) {
             List<Object> row = new ArrayList<>();
             for (int i = 1; i <= columns.size(); i++) {
-                row.add(wire.getColumnOID(i) == Oid.FLOAT8 ? results.getObject(i) : results.getString(i));
+                row.add(meta.getColumnType(i) == Types.DOUBLE ? results.getObject(i) : results.getString(i));
             }
             rows.add(row);
         }

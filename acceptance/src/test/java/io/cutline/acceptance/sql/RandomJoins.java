@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Random queries over {@link RandomTables}. Each has exactly one right answer, and PostgreSQL accepts it. */
+/** Random queries over {@link RandomTables}. Each has exactly one right answer. */
 final class RandomJoins {
     /** About the most rows that a join may give, which keeps correlated subqueries over it affordable. */
     private static final double MAX_ROWS = 4000;

@@ -25,9 +25,9 @@ class RandomJoinsTest {
         twins.load(RandomTables.generate(dice), layout);
         List<Query> queries;
         try (Connection postgres = twins.postgres().connect()) {
-            // Nearly half of what the generator makes has no rows, which a broken join would also give.
+            
             queries = Stream.generate(() -> RandomJoins.next(dice))
-                    .filter(query -> dice.percent(15) || !isEmpty(query.run(postgres)))
+                    .filter(query -> isWorthAsking(query.run(postgres), dice))
                     .limit(QUERIES)
                     .toList();
         }
@@ -50,7 +50,12 @@ class RandomJoinsTest {
         return excused;
     }
 
-    private static boolean isEmpty(Answer answer) {
-        return answer instanceof Answer.Rows rows && rows.rows().isEmpty();
+    private static boolean isWorthAsking(Answer postgres, Dice dice) {
+        return switch (postgres) {
+            // Nearly half of what the generator makes has no rows, which a broken join would also give.
+            case Answer.Rows rows -> dice.percent(15) || !rows.rows().isEmpty();
+            // PostgreSQL refuses a full join whose only key folds to a constant.
+            case Answer.Failure failure -> !failure.sqlState().equals("0A000");
+        };
     }
 }

@@ -7,7 +7,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import java.util.ArrayList;
-import java.util.BitSet;
+
 import java.util.List;
 
 /**
@@ -45,24 +45,6 @@ public final class Folding {
             case EQ, NE, LT, LE, GT, GE -> Narrowing.comparison(call);
             case IN -> isNull(call.arg(0)) ? new Expr.Literal(Type.BOOLEAN, null) : Narrowing.inList(call);
             default -> call;
-        };
-    }
-
-    /** True only if the condition cannot be true when all these columns are NULL, as an outer join leaves them. */
-    public static boolean rejectsNulls(Expr condition, BitSet columns) {
-        return isNeverTrue(fold(Exprs.rewrite(
-                condition,
-                node -> node instanceof Expr.Ref ref && columns.get(ref.index())
-                        ? new Expr.Literal(ref.type(), null)
-                        : node)));
-    }
-
-    private static boolean isNeverTrue(Expr condition) {
-        return switch (condition) {
-            case Expr.Literal literal -> !literal.equals(Expr.TRUE);
-            case Expr.Call call when call.op() == Op.AND -> call.args().stream().anyMatch(Folding::isNeverTrue);
-            case Expr.Call call when call.op() == Op.OR -> call.args().stream().allMatch(Folding::isNeverTrue);
-            default -> false;
         };
     }
 

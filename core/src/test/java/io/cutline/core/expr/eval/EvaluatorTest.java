@@ -13,7 +13,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.BitSet;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -66,15 +66,6 @@ class EvaluatorTest {
         Expr bound = Exprs.bind(condition, List.of(new Expr.Literal(Type.NUMERIC, new BigDecimal("2.5"))), 0);
 
         assertThat(ExprPrinter.print(Folding.fold(bound), _ -> "n")).isEqualTo("n > 2");
-    }
-
-    @Test
-    void onlyAConditionThatNullsCannotPassRejectsThem() {
-        BitSet column = Exprs.columns(N);
-
-        assertThat(Folding.rejectsNulls(isZero, column)).isTrue();
-        assertThat(Folding.rejectsNulls(Exprs.or(List.of(isZero, typing.isNull(N))), column))
-                .isFalse();
     }
 
     @Test
