@@ -62,3 +62,6 @@ SELECT d.id, p.id FROM (SELECT id, part::int AS part FROM sales WHERE part < 100
 SELECT s.id, p.id FROM sales s JOIN parts p ON s.part = p.part AND p.id / s.qty = 0
 SELECT * FROM (SELECT id, 10 / qty AS q FROM sales WHERE qty <> 0) d WHERE q > 1
 SELECT s.id, p.id FROM sales s LEFT JOIN parts p ON s.part = p.part AND s.qty + p.id > 4
+
+-- Keys must not be pushed below a limit
+SELECT s.id FROM (SELECT * FROM sales ORDER BY id LIMIT 6 OFFSET 1) s JOIN parts p USING (part) WHERE p.label = 'nut'

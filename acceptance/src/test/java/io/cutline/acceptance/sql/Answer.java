@@ -3,13 +3,13 @@ package io.cutline.acceptance.sql;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.sql.Types;
 
 /** What one system said to a query. */
 sealed interface Answer {
@@ -78,7 +78,7 @@ sealed interface Answer {
 
     static Answer read(ResultSet results) throws SQLException {
         ResultSetMetaData meta = results.getMetaData();
-        
+
         List<String> columns = new ArrayList<>();
         for (int i = 1; i <= meta.getColumnCount(); i++) {
             // Cutline has no varchar apart from text.

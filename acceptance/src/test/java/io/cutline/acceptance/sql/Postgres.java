@@ -29,7 +29,7 @@ final class Postgres implements AutoCloseable {
         server = EmbeddedPostgres.builder()
                 .setLocaleConfig("locale", "C")
                 .setServerConfig("jit", "off")
-.setServerConfig("work_mem", "64MB")
+                .setServerConfig("work_mem", "64MB")
                 .setServerConfig("max_parallel_workers_per_gather", "0")
                 .setPGStartupWait(Duration.ofMinutes(2))
                 .start();

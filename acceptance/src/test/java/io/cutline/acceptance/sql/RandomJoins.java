@@ -45,7 +45,8 @@ final class RandomJoins {
     }
 
     /** Its columns are named c0, c1 and so on. The depth is how far subqueries may still nest. */
-    private Relation query(int depth, List<Term> outer) { Relation query = select(depth, outer);
+    private Relation query(int depth, List<Term> outer) {
+        Relation query = select(depth, outer);
         if (dice.percent(10)) {
             Relation other = from(0, 1);
             List<Term> outputs = query.columns().stream()
@@ -67,7 +68,8 @@ final class RandomJoins {
         return term.kind() == kind ? term : terms.valueLike(kind, List.of());
     }
 
-    private Relation select(int depth, List<Term> outer) { Relation from = outer.isEmpty() ? from(depth, 4) : small(outer);
+    private Relation select(int depth, List<Term> outer) {
+        Relation from = outer.isEmpty() ? from(depth, 4) : small(outer);
         List<Term> scope = from.columns();
         String tail = " FROM " + from.sql() + where(scope, outer, depth);
         List<Term> outputs = new ArrayList<>();
@@ -79,7 +81,7 @@ final class RandomJoins {
             tail += dice.percent(25) ? " HAVING " + having(keys, outputs, depth) : "";
         } else {
             List<Term> visible = dice.percent(25) ? concat(scope, outer) : scope;
-outputs.addAll(dice.several(4, () -> output(visible, depth)));
+            outputs.addAll(dice.several(4, () -> output(visible, depth)));
         }
         List<Term> columns = new ArrayList<>();
         List<String> items = new ArrayList<>();
@@ -93,7 +95,8 @@ outputs.addAll(dice.several(4, () -> output(visible, depth)));
 
     private String having(List<Term> keys, List<Term> outputs, int depth) {
         // To PostgreSQL _id is a function of the whole row, which a subquery may not read once rows are grouped.
-        List<Term> columns = keys.stream().filter(key -> !key.sql().endsWith("_id")).toList();
+        List<Term> columns =
+                keys.stream().filter(key -> !key.sql().endsWith("_id")).toList();
         return depth > 0 && !columns.isEmpty() && dice.percent(30) ? subqueryTest(columns, 0) : terms.test(outputs);
     }
 
@@ -142,9 +145,19 @@ outputs.addAll(dice.several(4, () -> output(visible, depth)));
             Relation derived = query(depth - 1, List.of());
             source = derived.withSql("(" + derived.sql() + ")");
         } else {
-            source = table();
+            source = dice.percent(10) ? limited(table()) : table();
         }
         return aliased(source);
+    }
+
+    /** Most of a table, so that a join is tempted to push its keys below the limit. */
+    private Relation limited(Relation table) {
+        List<Term> columns = table.columns().stream()
+                .filter(column -> !column.sql().equals("_id"))
+                .toList();
+        String sql = "(SELECT * FROM %s ORDER BY %s, id LIMIT %d OFFSET %d)"
+                .formatted(table.sql(), dice.pick(columns), Math.round(table.rows() * 2 / 3), dice.below(3));
+        return new Relation(sql, columns, table.rows());
     }
 
     private Relation aliased(Relation source) {
@@ -172,7 +185,8 @@ outputs.addAll(dice.several(4, () -> output(visible, depth)));
         return new Relation(RandomTables.NAMES.get(table), columns, RandomTables.SIZES.get(table));
     }
 
-    private Relation join(Relation left, Relation right, int depth) { List<Term> scope = concat(left.columns(), right.columns());
+    private Relation join(Relation left, Relation right, int depth) {
+        List<Term> scope = concat(left.columns(), right.columns());
         String kind =
                 dice.pick(" JOIN ", " JOIN ", " JOIN ", " LEFT JOIN ", " LEFT JOIN ", " RIGHT JOIN ", " FULL JOIN ");
         double pairs = left.rows() * right.rows();
@@ -204,7 +218,8 @@ outputs.addAll(dice.several(4, () -> output(visible, depth)));
         if (depth > 0 && rows < MAX_ROWS / 4 && dice.percent(6)) {
             conditions.add(subqueryTest(dice.pick(List.of(left.columns(), right.columns(), scope)), 0));
         }
-        return new Relation(left.sql() + kind + right.sql() + " ON " + String.join(" AND ", conditions),
+        return new Relation(
+                left.sql() + kind + right.sql() + " ON " + String.join(" AND ", conditions),
                 scope,
                 Math.max(rows, Math.max(left.rows(), right.rows())));
     }

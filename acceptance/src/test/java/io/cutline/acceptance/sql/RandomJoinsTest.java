@@ -25,14 +25,16 @@ class RandomJoinsTest {
         twins.load(RandomTables.generate(dice), layout);
         List<Query> queries;
         try (Connection postgres = twins.postgres().connect()) {
-            
+
             queries = Stream.generate(() -> RandomJoins.next(dice))
                     .filter(query -> isWorthAsking(query.run(postgres), dice))
                     .limit(QUERIES)
                     .toList();
         }
 
-        List<Comparison> results = twins.compare(queries).stream().filter(result -> !isPastPlanLimit(result)).toList();
+        List<Comparison> results = twins.compare(queries).stream()
+                .filter(result -> !isPastPlanLimit(result))
+                .toList();
 
         new Report("random joins, seed " + seed + ", " + layout, results)
                 .expect(Verdict.WRONG, 0)

@@ -46,11 +46,13 @@ class SqlLogicTest {
         twins.load(Fixture.tables(twins.postgres(), String.join(";", setup)), Layout.ORDINARY);
         List<Query> slice = IntStream.range(0, queries.size())
                 .filter(i -> WHOLE || i % stride == 0)
-                .mapToObj(queries::get).filter(query -> !query.sql().contains(OVERFLOW_IN_DEAD_BRANCH))
+                .mapToObj(queries::get)
+                .filter(query -> !query.sql().contains(OVERFLOW_IN_DEAD_BRANCH))
                 .toList();
 
         Report report = new Report(script, twins.compare(slice)).expect(Verdict.WRONG, 0);
-        long usingReal = slice.stream().filter(query -> query.sql().contains("AS REAL")).count();
+        long usingReal =
+                slice.stream().filter(query -> query.sql().contains("AS REAL")).count();
         report.expect(Verdict.REFUSED, WHOLE ? (int) usingReal : refused);
     }
 

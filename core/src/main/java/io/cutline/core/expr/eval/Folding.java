@@ -7,7 +7,6 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import java.util.ArrayList;
-
 import java.util.List;
 
 /**

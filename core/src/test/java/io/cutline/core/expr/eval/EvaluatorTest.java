@@ -13,7 +13,6 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import java.math.BigDecimal;
 import java.util.Arrays;
-
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
