@@ -1,0 +1,54 @@
+# Testing SQL against PostgreSQL
+
+## The problem
+
+We promise PostgreSQL's answers, and wrote the parser, the typing rules, the functions and the operators ourselves. Expected values typed into a test would only repeat what the author believes about PostgreSQL. So no SQL test in `acceptance` holds one. Each statement goes to a real cluster and a real PostgreSQL 15, and names, types, values and SQLSTATEs are compared. [The SQL reference](../docs/sql.md) has the counts.
+
+## Choices
+
+These were reasoned, not measured against each other.
+
+- **PostgreSQL judges sqllogictest too.** The scripts' recorded results are in SQLite's dialect and carry no column names or SQL types. PostgreSQL also runs their `CREATE` and `INSERT` statements, and we load the rows it ends up with, so there is no second SQL parser in the tests.
+- **Two generators.** SQL does not say on which rows an expression runs, so a random join that can fail has no one right answer. The join generator therefore makes nothing that can fail, and orders by every column before it limits. Errors and edge values go to a second generator, whose statements make a single call on constants.
+- **A handwritten case says how it ends:** rows, `error` or `unsupported`. Otherwise a typing mistake in a case would fail alike in both systems, and pass.
+- **Rows arrive by a crooked path.** One document in four is first written with another row's values and then replaced or updated, and one in eight has a copy that is deleted.
+- **The random tables' doubles are multiples of a quarter,** so that sums are exact in any order and a comparison with one cannot flip.
+
+## What it caught
+
+| found by | difference | what was done |
+| --- | --- | --- |
+| case | **Wrong rows.** A correlated subquery ran once for each distinct outer value, and `1.0` and `1.000` are not distinct. `(SELECT (n / 3)::text ...)` gave some rows another row's scale. | Outer values are now told apart by their text too. |
+| case | `CASE WHEN qty <> 0 THEN (SELECT ... 10 / s.qty) END` divided by zero, because the subquery was joined for every outer row. | The guard now filters the outer values. |
+| case | For any `interval` column, pgjdbc asks `pg_type` before it names the type, and we refused. Four cases failed on a query that none of them had sent. | The server answers those questions. |
+| random call | `99999999.5 ^ 0.5` had one digit too many. PostgreSQL takes the scale from a logarithm rounded to eight digits, which here rounds up to a power of ten. Ours was more exact, and so different. | Round the estimate alike. |
+| random call | `NULL LIKE 'a' ESCAPE 'too long'` was folded to NULL, where PostgreSQL raises the error. | A failing constant now stops that folding. |
+| random call | `interval '1 day' * -2147483648` overflowed: the range check used an absolute value. | Fixed. |
+| random join | A statement of 29 `SELECT`s with nested correlated subqueries needed more than 5,000 operators. It was 1 of 27,000. | **Not fixed.** It is a documented limit, and the test excuses `54001` above 15 `SELECT`s. |
+
+Three differences were PostgreSQL's own, and the tests now leave them out: it takes `NULL - 'a'::text` for an operation on JSON; it refuses a full join whose only key folds to a constant (2 of 27,000 joins); and it fails on an overflowing constant in a dead `CASE` branch (1 of 76,228 in sqllogictest).
+
+After the fixes, 12,000 random joins and 48,000 random calls on new seeds showed no difference.
+
+## A wrong guess, and a blind spot
+
+We expected the random joins to find the most. They found no wrong row in some 40,000 statements. The only wrong rows came from a handwritten case aimed at the way subqueries are unnested. That could mean a sound join engine or a weak generator, so we planted four bugs and ran the default 1,000 joins against each.
+
+| planted bug | joins that differed |
+| --- | ---: |
+| push a list of keys although NULL matches NULL | 23 |
+| order text by UTF-16 unit | 2 |
+| push keys below a `LIMIT` | **0** |
+| push keys into the left side of a full join | 0 |
+
+The third was a real blind spot. Limited derived tables were rare and had at most 30 rows, so presumably they drove their joins and were seldom sent keys. The generator now also joins to two thirds of a table, and that bug changes 18 answers in 1,000. The fourth we believe changes no answer: the rows it wrongly leaves unmatched have a NULL key, which the join above drops.
+
+The generator had been weak in another way, too: 680 of its first 1,500 statements gave no rows, as a broken join would. It now asks PostgreSQL first, and keeps only 15% of those.
+
+## What it does not cover
+
+- Nothing is written, and no node fails, while these queries run. Other tests do that.
+- The random joins have at most 400 rows a table. Only TPC-H and 15 handwritten joins span many batches, and only the latter pass the default cap on terms.
+- PostgreSQL has no `match`. Its stand-in splits plain ASCII words, so the analyzer's rules for other scripts are not compared.
+- Spurious errors from reordered conditions are covered by handwritten cases alone.
+- Doubles are compared as numbers, to 11 digits. Their text is compared only where a statement casts it.
