@@ -1,6 +1,7 @@
 package io.cutline.harness;
 
 import io.cutline.harness.bench.BenchCommand;
+import io.cutline.harness.check.CheckCommand;
 import io.cutline.harness.demo.DemoCommand;
 import io.cutline.harness.workload.Share;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {BenchCommand.class, DemoCommand.class})
+        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class})
 public final class Main {
     private static final int FAILED = 4;
 

@@ -1,16 +1,14 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Node;
+import io.cutline.harness.client.Addresses;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.workload.Profile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which cluster to run against. */
@@ -45,22 +43,11 @@ final class TargetOptions {
             description = "Uses the running cluster of this cluster.json, or of this folder.")
     Optional<Path> cluster = Optional.empty();
 
-    @Option(
-            names = "--http",
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "Uses the running nodes at these addresses.")
-    List<String> http = new ArrayList<>();
-
-    @Option(
-            names = "--sql",
-            split = ",",
-            paramLabel = "HOST:PORT",
-            description = "Their SQL addresses, in the same order.")
-    List<String> sql = new ArrayList<>();
+    @Mixin
+    Addresses addresses;
 
     boolean startsCluster() {
-        return cluster.isEmpty() && http.isEmpty();
+        return cluster.isEmpty() && addresses.nodes().isEmpty();
     }
 
     Target open(Profile profile) {
@@ -68,10 +55,8 @@ final class TargetOptions {
             return new Target.Described(
                     Files.isDirectory(cluster.get()) ? cluster.get().resolve("cluster.json") : cluster.get());
         }
-        if (!http.isEmpty()) {
-            return new Target.Addressed(IntStream.range(0, http.size())
-                    .mapToObj(i -> new Node(http.get(i), 0, sql.get(i), http.get(i), null))
-                    .toList());
+        if (!addresses.nodes().isEmpty()) {
+            return new Target.Addressed(addresses.nodes());
         }
         LocalCluster.Builder builder = LocalCluster.ofNodes(nodes.orElse(profile == Profile.SMALL ? 3 : 6));
         heap.ifPresent(builder::heap);

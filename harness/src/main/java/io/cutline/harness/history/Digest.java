@@ -39,6 +39,7 @@ public record Digest(long rows, long hash) implements Serializable {
             case Types.VARCHAR -> text(result.getString(column));
             case Types.DOUBLE -> Double.doubleToLongBits(result.getDouble(column));
             case Types.TIMESTAMP -> time(result.getObject(column, LocalDateTime.class));
+            case Types.BOOLEAN, Types.BIT -> result.getBoolean(column) ? 1 : 0;
             default -> result.getLong(column);
         };
     }

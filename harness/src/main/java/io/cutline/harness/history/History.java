@@ -10,4 +10,9 @@ public interface History {
 
     /** May be told of a write twice. */
     void applied(Write write, int shard, long seqNo);
+
+    /** As {@link #applied}, for a write whose own answer said so, with the times of its request and that answer. */
+    default void acknowledged(Write write, int shard, long seqNo, long sent, long done) {
+        applied(write, shard, seqNo);
+    }
 }

@@ -58,11 +58,16 @@ public final class Replay implements AutoCloseable {
 
     /** The right answer to a query at the cut that {@link Cut#seqNos} describes. */
     public Digest answer(Query query, String seqNos) throws SQLException {
-        String sql = tablesAt(Json.parse(seqNos)) + query.inlined().replace("match(", "has_word(");
+        return answer(query.inlined(), query.kind().isOrdered(), seqNos);
+    }
+
+    /** The same for any query that both engines read alike. */
+    public Digest answer(String query, boolean ordered, String seqNos) throws SQLException {
+        String sql = tablesAt(Json.parse(seqNos)) + query.replace("match(", "has_word(");
         try (Connection connection = database.duplicate();
                 Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
-            return Digest.of(result, query.kind().isOrdered());
+            return Digest.of(result, ordered);
         }
     }
 

@@ -60,7 +60,7 @@ public final class WriteLoad implements AutoCloseable {
             Write write = writes.get(i);
             switch (reply.outcomes().get(i)) {
                 case Outcome.Applied(int shard, long seqNo) -> {
-                    history.applied(write, shard, seqNo);
+                    history.acknowledged(write, shard, seqNo, sent, timing.done());
                     mix.settled(write, true);
                 }
                 case Outcome.Absent() -> mix.settled(write, true);

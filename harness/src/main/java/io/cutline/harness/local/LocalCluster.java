@@ -30,6 +30,12 @@ public final class LocalCluster implements AutoCloseable {
     private final Set<Integer> down = ConcurrentHashMap.newKeySet();
     private volatile List<Node> nodes = List.of();
 
+    /** Starts nodes in the launcher's place. */
+    interface Starter {
+        /** Returns once these nodes listen, with all nodes of the cluster. */
+        List<Node> start(List<Integer> numbers);
+    }
+
     /** What may differ from the defaults: free ports, a temporary folder, the launcher's heap size, all cores. */
     public static final class Builder {
         private final int nodes;
@@ -40,6 +46,7 @@ public final class LocalCluster implements AutoCloseable {
         private Optional<String> cores = Optional.empty();
 
         private Optional<Duration> rebuildAfter = Optional.empty();
+        private Optional<Starter> starter = Optional.empty();
 
         private Builder(int nodes) {
             this.nodes = nodes;
@@ -77,6 +84,11 @@ public final class LocalCluster implements AutoCloseable {
         /** A system property for every node. */
         public Builder property(String name, String value) {
             jvmOptions.add("-D" + name + "=" + value);
+            return this;
+        }
+
+        Builder startedBy(Starter starter) {
+            this.starter = Optional.of(starter);
             return this;
         }
 
@@ -162,6 +174,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a killed node on whatever its folder holds. Returns once it listens, maybe before it has caught up. */
     public void startNode(int node) {
+        if (options.starter.isPresent()) {
+            startDirectly(List.of(node));
+            return;
+        }
         launch(Processes.cutline(
                 "cluster", "start-node", "--dir", dir.toString(), node(node).name()));
         down.remove(node);
@@ -174,6 +190,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts the whole cluster again after {@link #killAll}. */
     public void startAll() {
+        if (options.starter.isPresent()) {
+            startDirectly(IntStream.range(0, options.nodes).boxed().toList());
+            return;
+        }
         List<String> command = Processes.cutline("cluster", "start", "--dir", dir.toString());
         command.addAll(List.of("--nodes", String.valueOf(options.nodes), "--base-port", String.valueOf(basePort)));
         options.rebuildAfter.ifPresent(time -> command.add("--rebuild-after=" + time.toMillis() + "ms"));
@@ -227,6 +247,12 @@ public final class LocalCluster implements AutoCloseable {
     private void signal(String signal, int node) {
         // The shell's own kill, since small systems have no program of that name.
         processes.run("sh", "-c", "kill -" + signal + " " + node(node).pid());
+    }
+
+    private void startDirectly(List<Integer> numbers) {
+        nodes = options.starter.orElseThrow().start(numbers);
+        numbers.forEach(node -> processes.adopt(node(node).pid()));
+        numbers.forEach(down::remove);
     }
 
     private void launch(List<String> command) {

@@ -1,0 +1,142 @@
+package io.cutline.harness.check;
+
+import io.cutline.harness.check.faults.Fault;
+import io.cutline.harness.check.faults.Nemesis;
+import io.cutline.harness.check.judge.Findings;
+import io.cutline.harness.local.Folders;
+import io.cutline.harness.local.Rig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Checks the promises under faults. Exits with 1 if any is broken. */
+@Command(
+        name = "check",
+        description =
+                "Deals faults under load, and judges what clients see against each promise. See docs/promises.md.")
+public final class CheckCommand implements Callable<Integer> {
+    @Option(
+            names = "--seed",
+            paramLabel = "N",
+            showDefaultValue = Visibility.NEVER,
+            description = "Decides the data, the traffic and the faults' order and aim (default: a new one).")
+    long seed = ThreadLocalRandom.current().nextLong(1_000_000_000);
+
+    @Option(
+            names = "--faults",
+            split = ",",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "Deals these, in this order (default: all, shuffled): ${COMPLETION-CANDIDATES}.")
+    List<Fault> faults = new ArrayList<>();
+
+    @Option(names = "--rounds", paramLabel = "N", description = "How often to go through the faults.")
+    int rounds = 1;
+
+    @Option(names = "--fault-seconds", paramLabel = "SECONDS", description = "How long each fault is in force.")
+    int faultSeconds = 8;
+
+    @Mixin
+    LoadOptions load;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Nodes to start, 3 or more.")
+    int nodes = 3;
+
+    @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap.")
+    String heap = "1g";
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "PORT",
+            description = "The first of the nodes' ports (default: a free range).")
+    Optional<Integer> basePort = Optional.empty();
+
+    @Option(
+            names = "-D",
+            paramLabel = "NAME=VALUE",
+            description = "A system property for the nodes, such as cutline.plantedBug.")
+    Map<String, String> properties = new LinkedHashMap<>();
+
+    @Option(
+            names = "--dir",
+            paramLabel = "DIR",
+            description =
+                    "A new folder for data and logs (default: a temporary one, kept only if a promise is broken).")
+    Optional<Path> dir = Optional.empty();
+
+    @Mixin
+    OutsideOptions outside;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Findings findings = check();
+        System.out.printf(
+                "%n%s%n%nSeed %d: %s%n", findings, seed, findings.broken().isEmpty() ? "no violation" : "BROKEN");
+        return findings.broken().isEmpty() ? 0 : 1;
+    }
+
+    public Findings check() throws IOException, SQLException {
+        Path folder = dir.isPresent() ? Files.createDirectory(dir.get().toAbsolutePath()) : Folders.temporary();
+        System.out.printf("Seed %d; files are in %s%n", seed, folder);
+        Findings findings = outside.nodes().isEmpty()
+                ? checkOwnCluster(folder)
+                : new Run(outside.nodes(), load, seed, folder).under(outside::await);
+        if (dir.isEmpty() && findings.broken().isEmpty()) {
+            Folders.delete(folder);
+        }
+        return findings;
+    }
+
+    private Findings checkOwnCluster(Path folder) throws IOException, SQLException {
+        if (nodes < 3) {
+            throw new IllegalStateException("the promises are for three copies, so --nodes must be 3 or more");
+        }
+        var random = new Random(seed);
+        List<Fault> plan = plan(random);
+        Set<Rig.Part> parts =
+                plan.stream().flatMap(fault -> fault.needs().stream()).collect(Collectors.toSet());
+        try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, properties, parts))) {
+            return new Run(rig.cluster().nodes(), load, seed, folder)
+                    .under((notebook, awaitRecovery) -> new Nemesis(
+                                    rig, notebook, Duration.ofSeconds(faultSeconds), random)
+                            .deal(plan, awaitRecovery));
+        }
+    }
+
+    private List<Fault> plan(RandomGenerator random) {
+        List<Fault> round = new ArrayList<>();
+        for (Fault fault : faults.isEmpty() ? List.of(Fault.values()) : faults) {
+            fault.needs()
+                    .filter(part -> !part.available())
+                    .ifPresentOrElse(
+                            part -> System.out.printf("Skipping %s, which needs %s%n", fault, part.needs()),
+                            () -> round.add(fault));
+        }
+        List<Fault> plan = new ArrayList<>();
+        for (int i = 0; i < rounds; i++) {
+            if (faults.isEmpty()) {
+                Collections.shuffle(round, random);
+            }
+            plan.addAll(round);
+        }
+        return plan;
+    }
+}

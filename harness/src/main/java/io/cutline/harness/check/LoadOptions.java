@@ -1,0 +1,33 @@
+package io.cutline.harness.check;
+
+import io.cutline.harness.workload.Profile;
+import picocli.CommandLine.Option;
+
+/** The load under which the faults are dealt. */
+final class LoadOptions {
+    @Option(names = "--profile", paramLabel = "NAME", description = "The Harborline data: small or standard.")
+    Profile profile = Profile.SMALL;
+
+    @Option(names = "--write-rate", paramLabel = "N", description = "Harborline writes a second.")
+    double writeRate = 2_000;
+
+    @Option(names = "--join-rate", paramLabel = "N", description = "Harborline joins a second.")
+    double joinRate = 20;
+
+    @Option(names = "--connections", paramLabel = "N", description = "SQL connections for those joins.")
+    int connections = 60;
+
+    @Option(
+            names = "--warmup",
+            paramLabel = "SECONDS",
+            description = "Load before the first fault, in which timing is not judged.")
+    int warmUpSeconds = 10;
+
+    @Option(names = "--replay-seconds", paramLabel = "SECONDS", description = "The most time for replaying joins.")
+    int replaySeconds = 300;
+
+    @Option(
+            names = "--no-timing",
+            description = "Leaves promises 4 and 6 unjudged, for a machine that is slow or busy.")
+    boolean noTiming;
+}

@@ -1,0 +1,127 @@
+package io.cutline.harness.check.faults;
+
+import io.cutline.harness.check.probe.Probes;
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Key;
+import io.cutline.harness.check.seen.Notebook;
+import io.cutline.harness.check.seen.Promise;
+import io.cutline.harness.check.seen.Shard;
+import io.cutline.harness.check.seen.Span;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.load.Threads;
+import io.cutline.harness.local.LocalCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stories that show what a shard can do without. An index with no replicas loses every copy of a shard with one node,
+ * while the other indices keep their majorities.
+ */
+record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
+    private static final String INDEX = "check_unreplicated";
+    private static final int SHARDS_PER_NODE = 2;
+    private static final int DOCUMENTS = 100;
+    private static final Duration PROMPT = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+    /** A query that needs the lost shard fails and names it, and the index's other shards take writes. */
+    void loseShard(int victim, int witness) {
+        Map<Integer, Key> keys = createIndex();
+        cluster.kill(victim);
+        query(witness);
+        notebook.sleep(length);
+        query(witness);
+        write(witness, keys.get(witness), "writes beside a lost shard");
+        cluster.startNode(victim);
+        dropIndex(witness);
+    }
+
+    /** With one node left there is no metadata majority and no new cut, and that node's own shard needs neither. */
+    void leaveAlone(int survivor, List<Integer> others) {
+        Map<Integer, Key> keys = createIndex();
+        others.forEach(cluster::kill);
+        notebook.sleep(length);
+        write(survivor, keys.get(survivor), "writes to the last node");
+        others.forEach(cluster::startNode);
+        dropIndex(survivor);
+    }
+
+    /** Every shard saves writes while a query runs that would take hours. */
+    void queryHeavily(int node) {
+        long since = notebook.now();
+        try (Connection connection = cluster.connect(node);
+                Statement statement = connection.createStatement()) {
+            CompletableFuture<Void> query = Threads.start(() -> crossJoin(statement));
+            notebook.sleep(length);
+            long loaded = notebook.now();
+            while (!notebook.allSavedSince(loaded) && notebook.now() - since < PATIENCE.toNanos()) {
+                notebook.sleep(Duration.ofMillis(100));
+            }
+            notebook.add(Event.Trial.of(
+                    Promise.INDEPENDENT_SHARDS,
+                    "endless queries",
+                    notebook.allSavedSince(loaded),
+                    "a query stopped writes"));
+            statement.cancel();
+            query.join();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void crossJoin(Statement statement) {
+        try {
+            statement.execute(
+                    "SELECT count(*) FROM orders a, orders b WHERE a.amount_cents + b.buyer_id < a.buyer_id + b.amount_cents");
+        } catch (SQLException e) {
+            System.out.printf("%10s  the query ended with %s %s%n", "", e.getSQLState(), e.getMessage());
+        }
+    }
+
+    /** Gives, for each node, a document that it holds. */
+    private Map<Integer, Key> createIndex() {
+        RestClient rest = cluster.rest(0);
+        Probes.createIndex(rest, INDEX, SHARDS_PER_NODE * cluster.nodes().size(), 0);
+        Map<Integer, Key> byShard = new HashMap<>();
+        for (int id = 0; id < DOCUMENTS; id++) {
+            var key = new Key(INDEX, String.valueOf(id));
+            byShard.put(rest.put(key.path(), "{}").require().required("_shard").asInt(), key);
+        }
+        Recovery.await(cluster.nodes(), List.of(INDEX));
+        Map<Integer, Key> byNode = new HashMap<>();
+        byShard.forEach((shard, key) ->
+                byNode.put(new Roles(cluster).copies(new Shard(INDEX, shard)).getFirst(), key));
+        if (byNode.size() < cluster.nodes().size()) {
+            throw new IllegalStateException(INDEX + " has shards only on nodes " + byNode.keySet());
+        }
+        return byNode;
+    }
+
+    private void dropIndex(int node) {
+        Recovery.await(cluster.nodes(), List.of(INDEX));
+        cluster.rest(node).delete("/" + INDEX).require();
+    }
+
+    private void query(int node) {
+        long sent = notebook.now();
+        RestClient.Response response = cluster.rest(node).sql("SELECT _id FROM " + INDEX);
+        long took = notebook.now() - sent;
+        String outcome = "after %s: HTTP %d %.300s".formatted(Span.seconds(took), response.status(), response.body());
+        System.out.printf("%10s  %s%n", "", outcome);
+        boolean named = !response.ok()
+                && response.body().contains(INDEX)
+                && response.body().contains("shard");
+        notebook.add(Event.Trial.of(Promise.LOST_SHARD_IS_NAMED, "queries", named && took < PROMPT.toNanos(), outcome));
+    }
+
+    private void write(int node, Key key, String unit) {
+        RestClient.Response response = cluster.rest(node).put(key.path(), "{}");
+        notebook.add(Event.Trial.of(Promise.INDEPENDENT_SHARDS, unit, response.ok(), unit + ": " + response));
+    }
+}

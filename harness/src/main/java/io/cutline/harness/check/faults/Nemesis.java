@@ -1,0 +1,63 @@
+package io.cutline.harness.check.faults;
+
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Notebook;
+import io.cutline.harness.check.seen.Period;
+import io.cutline.harness.check.seen.Promise;
+import io.cutline.harness.check.seen.Span;
+import io.cutline.harness.local.Rig;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.random.RandomGenerator;
+
+/** Deals faults one at a time, each to a cluster that has recovered from the last. */
+public final class Nemesis {
+    private static final Duration CALM = Duration.ofSeconds(3);
+
+    private final Rig rig;
+    private final Notebook notebook;
+    private final RandomGenerator random;
+    private final Roles roles;
+    private final Stories stories;
+
+    /** @param length how long each fault is left in force */
+    public Nemesis(Rig rig, Notebook notebook, Duration length, RandomGenerator random) {
+        this.rig = rig;
+        this.notebook = notebook;
+        this.random = random;
+        roles = new Roles(rig.cluster());
+        stories = new Stories(rig, notebook, length, random);
+    }
+
+    /** Throws if the cluster does not recover from one of them. */
+    public void deal(List<Fault> faults, Runnable awaitRecovery) {
+        for (Fault fault : faults) {
+            notebook.sleep(CALM);
+            Roles.Aim aim = Roles.Aim.values()[random.nextInt(Roles.Aim.values().length)];
+            int victim = roles.choose(aim, random);
+            long from = notebook.now();
+            System.out.printf(
+                    "%10s  %s, aimed at node %d as %s (%s)%n", Span.seconds(from), fault, victim, aim, Instant.now());
+            try {
+                stories.tell(fault, victim);
+                requireRunning();
+                awaitRecovery.run();
+                notebook.add(new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
+            } finally {
+                OptionalInt only = fault.hitsOneNode() ? OptionalInt.of(victim) : OptionalInt.empty();
+                notebook.add(new Event.Fault(new Period(fault.toString(), only, from, notebook.now())));
+            }
+        }
+        notebook.sleep(CALM);
+    }
+
+    private void requireRunning() {
+        for (int node = 0; node < rig.cluster().nodes().size(); node++) {
+            if (!rig.isRunning(node)) {
+                throw new IllegalStateException("node " + node + " ended by itself");
+            }
+        }
+    }
+}

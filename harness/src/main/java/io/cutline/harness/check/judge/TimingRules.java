@@ -1,0 +1,131 @@
+package io.cutline.harness.check.judge;
+
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Period;
+import io.cutline.harness.check.seen.Promise;
+import io.cutline.harness.check.seen.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Promises 4 and 6, which hold only while the load is within the cluster's capacity. */
+record TimingRules(Events events, Findings findings) {
+    private static final long FRESH_MILLIS = 1_500;
+    private static final long RESUME_MILLIS = 5_000;
+
+    private record Aged(Span span, long millis) {}
+
+    void judge() {
+        List<Aged> joinAges = events.all(Event.Join.class)
+                .filter(join -> join.error().isEmpty())
+                .map(join -> new Aged(join.span(), join.ageMillis()))
+                .toList();
+        freshness("joins", joinAges.stream());
+        events.all(Event.Read.class)
+                .collect(Collectors.groupingBy(
+                        read -> read.cut().indices().toString(), TreeMap::new, Collectors.toList()))
+                .forEach((indices, reads) -> freshness(indices, ages(reads.stream())));
+        failures();
+        List<Aged> ages = Stream.concat(joinAges.stream(), ages(events.all(Event.Read.class)))
+                .toList();
+        List<Aged> stalls = writeStalls();
+        events.periods().filter(period -> period.victim().isPresent()).forEach(period -> {
+            long stall = longest(stalls, period);
+            long age = longest(ages, period);
+            String line = "%s: writes stalled %,d ms, oldest cut %,d ms".formatted(period, stall, age);
+            findings.measured(line + ", slowest join %,d ms".formatted(slowestJoin(period)));
+            findings.check(
+                    Promise.AVAILABLE,
+                    "faults of one node",
+                    stall <= RESUME_MILLIS && age <= RESUME_MILLIS,
+                    () -> line);
+        });
+    }
+
+    private static Stream<Aged> ages(Stream<Event.Read> reads) {
+        return reads.filter(read -> read.mode() != Event.Mode.REPEAT)
+                .map(read -> new Aged(read.span(), read.ageMillis()));
+    }
+
+    private void freshness(String subject, Stream<Aged> answers) {
+        List<Aged> ages = answers.filter(answer -> events.isHealthy(answer.span()))
+                .sorted(Comparator.comparingLong(Aged::millis))
+                .toList();
+        if (!ages.isEmpty()) {
+            long p99 = ages.get(Math.ceilDiv(ages.size() * 99, 100) - 1).millis();
+            String line = "healthy, %s: age_ms p50 %,d, p99 %,d, most %,d (%s)"
+                    .formatted(
+                            subject,
+                            ages.get(ages.size() / 2).millis(),
+                            p99,
+                            ages.getLast().millis(),
+                            ages.getLast().span());
+            findings.measured(line);
+            findings.add(
+                    Promise.FRESH,
+                    "answers while healthy",
+                    ages.size(),
+                    p99 < FRESH_MILLIS ? List.of() : List.of(line));
+        }
+    }
+
+    private void failures() {
+        events.all(Event.Read.class).forEach(read -> query(read.span(), Optional.empty()));
+        events.all(Event.FailedRead.class)
+                .forEach(read -> query(read.span(), Optional.of(read.mode() + " probe: " + read.error())));
+        events.all(Event.Join.class).forEach(join -> query(join.span(), join.error()));
+    }
+
+    private void query(Span span, Optional<String> error) {
+        if (!events.isExcused(span)) {
+            findings.check(
+                    Promise.AVAILABLE,
+                    "queries to sound nodes",
+                    error.map(text -> text + " (" + events.describe(span) + ")"));
+        }
+    }
+
+    /**
+     * For each bulk, how long it was until that bulk or a later one was saved whole. A bulk reaches every group, and
+     * bulks keep coming whatever becomes of them.
+     */
+    private List<Aged> writeStalls() {
+        List<Event.Bulk> newestFirst = events.all(Event.Bulk.class)
+                .sorted(Comparator.comparingLong(bulk -> -bulk.span().sent()))
+                .toList();
+        List<Aged> stalls = new ArrayList<>();
+        long resumed =
+                newestFirst.stream().mapToLong(bulk -> bulk.span().done()).max().orElse(0);
+        for (Event.Bulk bulk : newestFirst) {
+            resumed = bulk.whole() ? Math.min(resumed, bulk.span().done()) : resumed;
+            var span = new Span(bulk.span().node(), bulk.span().sent(), resumed);
+            stalls.add(new Aged(span, millis(span)));
+        }
+        return stalls;
+    }
+
+    private long slowestJoin(Period period) {
+        return longest(
+                events.all(Event.Join.class)
+                        .map(join -> new Aged(join.span(), millis(join.span())))
+                        .toList(),
+                period);
+    }
+
+    private long longest(List<Aged> samples, Period period) {
+        return samples.stream()
+                .filter(sample -> period.overlaps(sample.span()) && !events.isExcused(sample.span()))
+                .mapToLong(Aged::millis)
+                .max()
+                .orElse(0);
+    }
+
+    private static long millis(Span span) {
+        return TimeUnit.NANOSECONDS.toMillis(span.done() - span.sent());
+    }
+}

@@ -1,0 +1,101 @@
+package io.cutline.harness.check.probe;
+
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Key;
+import io.cutline.harness.check.seen.Notebook;
+import io.cutline.harness.check.seen.Position;
+import io.cutline.harness.check.seen.Span;
+import io.cutline.harness.check.seen.Version;
+import io.cutline.harness.client.Cut;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** What the readers share: their queries, and the cut that any of them saw last. Thread-safe. */
+final class Reads {
+    static final Duration TIMEOUT = Duration.ofSeconds(40);
+    private static final int COLUMNS = 4;
+    private static final int LONGEST_GAP_MILLIS = 200;
+
+    static final Selection BOTH = new Selection(
+            List.of(Probes.LEFT, Probes.RIGHT),
+            "SELECT l._id, l._shard, l._seq_no, l.token, r._id, r._shard, r._seq_no, r.token FROM %s l FULL JOIN %s r ON l._id = r._id"
+                    .formatted(Probes.LEFT, Probes.RIGHT));
+    private static final List<Selection> SELECTIONS =
+            List.of(BOTH, BOTH, BOTH, Selection.of(Probes.LEFT), Selection.of(Probes.RIGHT), Selection.of(Probes.IDLE));
+
+    private final Notebook notebook;
+    private final AtomicLong connections = new AtomicLong();
+    private final AtomicReference<Cut> lastCut = new AtomicReference<>();
+    /** A row comes back in many answers, and is kept once. */
+    private final Map<Version, Version> rows = new ConcurrentHashMap<>();
+
+    /** A query that gives every document of some indices once, with {@link #COLUMNS} columns for each index. */
+    record Selection(List<String> indices, String sql) {
+        static Selection of(String index) {
+            return new Selection(List.of(index), "SELECT _id, _shard, _seq_no, token FROM " + index);
+        }
+    }
+
+    /** @param reference as in {@link Event.Read} */
+    record Request(Selection selection, Event.Mode mode, Optional<Cut> reference) {}
+
+    Reads(Notebook notebook) {
+        this.notebook = notebook;
+    }
+
+    /** Waits a little, and draws a request. */
+    Request next(Event.Mode mode, RandomGenerator random) {
+        notebook.sleep(Duration.ofMillis(random.nextInt(LONGEST_GAP_MILLIS)));
+        Selection selection = SELECTIONS.get(random.nextInt(SELECTIONS.size()));
+        if (mode != Event.Mode.MIN_CUT) {
+            return new Request(selection, mode, Optional.empty());
+        }
+        Optional<Cut> last = Optional.ofNullable(lastCut.get());
+        return new Request(selection, last.isPresent() ? mode : Event.Mode.REFRESH, last);
+    }
+
+    long newConnection() {
+        return connections.incrementAndGet();
+    }
+
+    /** @param cells the rows as text, with null for NULL */
+    void answered(Request request, Span span, long connection, Cut cut, List<List<String>> cells) {
+        List<Version> versions = new ArrayList<>();
+        List<String> indices = request.selection().indices();
+        for (List<String> row : cells) {
+            for (int i = 0; i < indices.size(); i++) {
+                List<String> side = row.subList(i * COLUMNS, (i + 1) * COLUMNS);
+                if (side.getFirst() != null) {
+                    versions.add(version(indices.get(i), side));
+                }
+            }
+        }
+        Optional<Position> reference = request.reference().map(Cut::seqNos).map(Position::parse);
+        notebook.add(new Event.Read(
+                span,
+                connection,
+                request.mode(),
+                Position.parse(cut.seqNos()),
+                cut.ageMillis(),
+                reference,
+                List.copyOf(versions)));
+        lastCut.set(cut);
+    }
+
+    private Version version(String index, List<String> cells) {
+        var version = new Version(
+                new Key(index, cells.get(0)),
+                Integer.parseInt(cells.get(1)),
+                Long.parseLong(cells.get(2)),
+                Long.parseLong(cells.get(3)));
+        return rows.computeIfAbsent(version, Function.identity());
+    }
+}

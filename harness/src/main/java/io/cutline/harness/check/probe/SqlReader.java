@@ -1,0 +1,107 @@
+package io.cutline.harness.check.probe;
+
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Event.Mode;
+import io.cutline.harness.check.seen.Notebook;
+import io.cutline.harness.check.seen.Span;
+import io.cutline.harness.client.Cut;
+import io.cutline.harness.client.Node;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/** Mixes every kind of freshness, and transactions, on one SQL connection. After a failure it takes a new one. */
+final class SqlReader implements Runnable {
+    private static final List<Mode> MODES =
+            List.of(Mode.REFRESH, Mode.REFRESH, Mode.REFRESH, Mode.LATEST, Mode.MIN_CUT, Mode.MIN_CUT, Mode.REPEAT);
+    private static final int LONGEST_TRANSACTION_MILLIS = 2_000;
+    private static final Duration BACK_OFF = Duration.ofMillis(200);
+
+    private final Reads reads;
+    private final int number;
+    private final Node node;
+    private final Notebook notebook;
+    private final RandomGenerator random;
+    private long connectionNumber;
+    private long sent;
+    private Mode mode = Mode.REFRESH;
+
+    SqlReader(Reads reads, int number, Node node, Notebook notebook, RandomGenerator random) {
+        this.reads = reads;
+        this.number = number;
+        this.node = node;
+        this.notebook = notebook;
+        this.random = random;
+    }
+
+    @Override
+    public void run() {
+        String url = node.jdbcUrl() + "&socketTimeout=" + Reads.TIMEOUT.toSeconds();
+        while (!notebook.isOver()) {
+            sent = notebook.now();
+            connectionNumber = reads.newConnection();
+            try (Connection connection = DriverManager.getConnection(url);
+                    Statement statement = connection.createStatement()) {
+                while (!notebook.isOver()) {
+                    step(statement);
+                }
+            } catch (SQLException e) {
+                notebook.add(new Event.FailedRead(
+                        new Span(number, sent, notebook.now()), mode, e.getSQLState() + " " + e.getMessage()));
+                notebook.sleep(BACK_OFF);
+            }
+        }
+    }
+
+    private void step(Statement statement) throws SQLException {
+        Reads.Request request = reads.next(MODES.get(random.nextInt(MODES.size())), random);
+        mode = request.mode();
+        switch (mode) {
+            case REFRESH -> read(statement, request);
+            case LATEST -> readWith("cutline.freshness", "latest", statement, request);
+            case MIN_CUT ->
+                readWith("cutline.min_cut", request.reference().orElseThrow().id(), statement, request);
+            case REPEAT -> repeat(statement, request.selection());
+        }
+    }
+
+    private void readWith(String setting, String value, Statement statement, Reads.Request request)
+            throws SQLException {
+        statement.execute("SET %s = '%s'".formatted(setting, value));
+        read(statement, request);
+        statement.execute("RESET " + setting);
+    }
+
+    private void repeat(Statement statement, Reads.Selection selection) throws SQLException {
+        statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+        Cut first = read(statement, new Reads.Request(selection, Mode.REFRESH, Optional.empty()));
+        notebook.sleep(Duration.ofMillis(random.nextInt(LONGEST_TRANSACTION_MILLIS)));
+        read(statement, new Reads.Request(selection, Mode.REPEAT, Optional.of(first)));
+        statement.execute("COMMIT");
+    }
+
+    private Cut read(Statement statement, Reads.Request request) throws SQLException {
+        sent = notebook.now();
+        List<List<String>> cells = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery(request.selection().sql())) {
+            while (rows.next()) {
+                List<String> row = new ArrayList<>();
+                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+                    row.add(rows.getString(column));
+                }
+                cells.add(row);
+            }
+        }
+        var span = new Span(number, sent, notebook.now());
+        Cut cut = Cut.last(statement.getConnection());
+        reads.answered(request, span, connectionNumber, cut, cells);
+        return cut;
+    }
+}

@@ -1,0 +1,104 @@
+package io.cutline.harness.check.seen;
+
+import java.util.List;
+import java.util.Optional;
+
+/** One thing that a client saw. */
+public sealed interface Event {
+    /**
+     * A write to a probe document. Each document has one writer, who leaves it for good after an unknown outcome. So its
+     * writes are in one known order, and at most the last is in doubt.
+     *
+     * @param token unique to this write, or {@link Version#DELETED}
+     * @param waitFor whether it asked for {@code refresh=wait_for}
+     */
+    record Write(Span span, Key key, Kind kind, long token, boolean waitFor, Outcome outcome) implements Event {}
+
+    enum Kind {
+        INDEX,
+        UPDATE,
+        DELETE,
+        CREATE,
+        IF_CURRENT,
+        CREATE_AGAIN,
+        IF_OUTDATED,
+        WRONG_TYPE;
+
+        public boolean mustBeRefused() {
+            return this == CREATE_AGAIN || this == IF_OUTDATED || this == WRONG_TYPE;
+        }
+    }
+
+    sealed interface Outcome {
+        /** @param count the document's {@code _version} */
+        record Saved(Version version, long count) implements Outcome {}
+
+        record Refused(int status) implements Outcome {}
+
+        record Unknown() implements Outcome {}
+    }
+
+    /**
+     * An answered {@code GET}.
+     *
+     * @param version none for a 404 without a sequence number
+     * @param count the {@code _version} of a document that exists
+     * @param last whether it came after all writes and faults
+     */
+    record Get(Span span, Key key, Optional<Version> version, long count, boolean last) implements Event {}
+
+    /**
+     * An answered query for all the documents of some probe indices.
+     *
+     * @param connection unique to its SQL connection, or to itself over HTTP
+     * @param reference the cut that {@code min_cut} named, or that the transaction read first
+     */
+    record Read(
+            Span span,
+            long connection,
+            Mode mode,
+            Position cut,
+            long ageMillis,
+            Optional<Position> reference,
+            List<Version> rows)
+            implements Event {}
+
+    enum Mode {
+        REFRESH,
+        LATEST,
+        MIN_CUT,
+        REPEAT
+    }
+
+    record FailedRead(Span span, Mode mode, String error) implements Event {}
+
+    /** An applied write of any index, with the earliest times at which it was acknowledged and at all revealed. */
+    record Applied(Shard shard, long seqNo, long sent, long acknowledged, long revealed) implements Event {
+        public static final long NEVER = Long.MAX_VALUE;
+    }
+
+    /** A bulk of the Harborline workload. */
+    record Bulk(Span span, int acknowledged, boolean whole) implements Event {}
+
+    /** A join of the Harborline workload. */
+    record Join(Span span, long ageMillis, Optional<String> error) implements Event {}
+
+    /** The cut of one or more of those joins. */
+    record JoinCut(Position cut) implements Event {}
+
+    record Fault(Period period) implements Event {}
+
+    /** A time in which a shard's only copies that were up had an old or an empty disk. */
+    record Doubt(Shard shard, long from, long to) implements Event {}
+
+    /**
+     * Something that was tried and judged on the spot, since it needs more than this record holds.
+     *
+     * @param unit what {@code count} counts
+     */
+    record Trial(Promise promise, String unit, long count, List<String> violations) implements Event {
+        public static Trial of(Promise promise, String unit, boolean kept, String violation) {
+            return new Trial(promise, unit, 1, kept ? List.of() : List.of(violation));
+        }
+    }
+}
