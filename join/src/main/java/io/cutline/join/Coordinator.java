@@ -2,6 +2,7 @@ package io.cutline.join;
 
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.spill.SpillFolder;
 import io.cutline.join.worker.Worker;
 import io.micrometer.core.instrument.Counter;
 import java.util.function.Supplier;
@@ -18,5 +19,6 @@ record Coordinator(
         Worker worker,
         Admission admission,
         Supplier<Memory> accounts,
+        SpillFolder spillFolder,
         Counter retries,
         Counter hedges) {}

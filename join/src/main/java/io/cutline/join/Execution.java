@@ -17,7 +17,13 @@ public interface Execution extends AutoCloseable {
     /** The work so far. */
     Stats stats();
 
-    record Stats(long keysPushed, Map<String, Long> docsVisited, long bytesShipped, long retries, long hedges) {}
+    record Stats(
+            long keysPushed,
+            Map<String, Long> docsVisited,
+            long bytesShipped,
+            long bytesSpilled,
+            long retries,
+            long hedges) {}
 
     /** The lines of EXPLAIN ANALYZE, once the rows have ended. */
     List<String> analysis();

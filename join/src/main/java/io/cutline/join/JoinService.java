@@ -6,10 +6,12 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.spill.SpillFolder;
 import io.cutline.join.worker.Worker;
 import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -18,13 +20,19 @@ import java.util.function.Supplier;
 public final class JoinService implements Engine, AutoCloseable {
     /** This node's place in the cluster. */
     public record Host(
-            Transport transport, Scheduler scheduler, Catalog catalog, LocalShards shards, ShardStore store) {}
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            LocalShards shards,
+            ShardStore store,
+            Path spillFolder) {}
 
     private final Coordinator coordinator;
 
     public JoinService(Host host, JoinSettings settings, MeterRegistry meters) {
         Memory memory = Memory.ofNode(settings.nodeMemoryBytes());
-        Supplier<Memory> accounts = () -> memory.forQuery(settings.queryMemoryBytes());
+        Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
+        SpillFolder spillFolder = new SpillFolder(host.spillFolder());
         Worker worker = new Worker(
                 host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
         worker.serve(host.transport());
@@ -36,9 +44,13 @@ public final class JoinService implements Engine, AutoCloseable {
                 worker,
                 admission,
                 accounts,
+                spillFolder,
                 meters.counter("cutline.scan.retries"),
                 meters.counter("cutline.scan.hedges"));
         Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
+        Gauge.builder("cutline.query.spill", spillFolder::bytes)
+                .baseUnit("bytes")
+                .register(meters);
         Gauge.builder("cutline.queries.running", admission::running).register(meters);
         Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);

@@ -1,5 +1,7 @@
 package io.cutline.join;
 
+import io.cutline.join.spill.Spill;
+
 /**
  * The limits on one node's queries. An error names the setting that caused it.
  *
@@ -10,18 +12,44 @@ package io.cutline.join;
  * @param pageBytes about how much a worker gathers before it replies
  */
 public record JoinSettings(
-        long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
+        long queryMemoryBytes,
+        long nodeMemoryBytes,
+        int maxRunning,
+        int maxQueued,
+        int cores,
+        long pageBytes,
+        Spill.Limits spill) {
+    /** With the usual limits on spilling, unless a system property of the setting's name says otherwise. */
+    public JoinSettings(
+            long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
+        this(
+                queryMemoryBytes,
+                nodeMemoryBytes,
+                maxRunning,
+                maxQueued,
+                cores,
+                pageBytes,
+                new Spill.Limits(
+                        Long.getLong("cutline.spill_above", queryMemoryBytes / 4 * 3),
+                        Long.getLong("cutline.query_spill", 32L << 30),
+                        Long.getLong("cutline.spill_leaves_free", 1L << 30)));
+    }
+
+    public JoinSettings with(Spill.Limits other) {
+        return new JoinSettings(queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, other);
+    }
 
     /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */
     public static JoinSettings fromSystem() {
         long heap = Runtime.getRuntime().maxMemory();
         int cores = Runtime.getRuntime().availableProcessors();
+        long queryBytes = Long.getLong("cutline.query_memory", heap / 10 * 3);
         return new JoinSettings(
-                Long.getLong("cutline.query_memory", heap / 10 * 3),
+                queryBytes,
                 Long.getLong("cutline.node_query_memory", heap / 10 * 4),
                 Integer.getInteger("cutline.max_running_queries", Math.max(64, 8 * cores)),
                 Integer.getInteger("cutline.max_queued_queries", 2048),
                 cores,
-                Math.min(8 << 20, heap / 200));
+                Math.min(8 << 20, queryBytes / 128));
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.join;
 
 import io.cutline.core.data.Vector;
 import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.Table;
 import io.cutline.join.strategy.Estimate;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.worker.Fragment;
@@ -24,12 +25,15 @@ final class KeyChoice {
      *
      * @param mostBytes of any one list
      */
-    static ScanReport.Keys choose(Flow.Scan scan, IntFunction<JoinTable> tables, int cap, long mostBytes) {
+    static ScanReport.Keys choose(Flow.Scan scan, IntFunction<Table> tables, int cap, long mostBytes) {
         double worthSending = ALWAYS_WORTH_SENDING
                 + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
         Map<Fragment.KeyFilter, Integer> counts = new LinkedHashMap<>();
         for (Fragment.KeyFilter filter : scan.keys()) {
-            Vector values = tables.apply(filter.table()).distinct(filter.key());
+            if (!(tables.apply(filter.table()) instanceof JoinTable table)) {
+                continue;
+            }
+            Vector values = table.distinct(filter.key());
             if (values.size() <= worthSending && values.sizeInBytes() <= mostBytes && !hasNull(values)) {
                 counts.put(filter, values.size());
             }

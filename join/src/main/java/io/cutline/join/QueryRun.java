@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Strategy;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ final class QueryRun implements Execution {
     private final Control control = new Control();
     private final Handoff handoff = new Handoff();
     private final Memory memory;
+    private final Spill spill;
     private final Scans scans;
     private boolean started;
     private volatile Supplier<List<String>> analysis = List::of;
@@ -24,6 +26,7 @@ final class QueryRun implements Execution {
         this.coordinator = coordinator;
         this.query = query;
         memory = coordinator.accounts().get();
+        spill = coordinator.spillFolder().forQuery(coordinator.settings().spill());
         scans = new Scans(coordinator, query, control, memory);
     }
 
@@ -49,11 +52,12 @@ final class QueryRun implements Execution {
 
     private void runAdmitted() {
         Admission.Ticket ticket = coordinator.admission().enter();
-        try (memory) {
+        try (memory;
+                spill) {
             control.await(ticket.admitted);
             Strategy strategy = scans.plan();
             analysis = () -> new Explanation(strategy, query, Optional.of(scans.reports())).lines();
-            new Flows(strategy, scans, memory, control).run(strategy.answer(), rows -> {
+            new Flows(strategy, scans, memory, spill, control).run(strategy.answer(), rows -> {
                 // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
                 handoff.put(rows, ticket::leave);
                 return true;
@@ -71,7 +75,7 @@ final class QueryRun implements Execution {
 
     @Override
     public Stats stats() {
-        return scans.stats();
+        return scans.stats(spill.writtenBytes());
     }
 
     @Override

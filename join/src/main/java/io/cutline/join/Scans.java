@@ -83,9 +83,13 @@ final class Scans {
     /** Runs a scan and the steps after it, each where it is cheapest, and finishes the sink. */
     void run(Flow.Scan scan, List<Step> steps, Context context, Sink out) {
         IndexInfo index = query.indices().get(scan.index());
-        IntFunction<JoinTable> tables = context.tables();
-        Split split = Split.of(steps, table -> tables.apply(table).sizeInBytes() <= mostBytesSent);
-        ScanReport.Keys keys = KeyChoice.choose(scan, tables, index.settings().maxTermsCount(), mostBytesSent);
+        IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
+        Split split = Split.of(
+                steps,
+                table ->
+                        context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytesSent);
+        ScanReport.Keys keys =
+                KeyChoice.choose(scan, context.tables(), index.settings().maxTermsCount(), mostBytesSent);
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
             Fragment fragment =
@@ -164,7 +168,7 @@ final class Scans {
         return reports;
     }
 
-    Execution.Stats stats() {
+    Execution.Stats stats(long bytesSpilled) {
         Map<String, Long> docsVisited = new TreeMap<>();
         query.indices().keySet().forEach(index -> docsVisited.put(index, 0L));
         long keys = 0;
@@ -179,6 +183,6 @@ final class Scans {
             retries += traffic.retries();
             hedges += traffic.hedges();
         }
-        return new Execution.Stats(keys, docsVisited, bytes, retries, hedges);
+        return new Execution.Stats(keys, docsVisited, bytes, bytesSpilled, retries, hedges);
     }
 }

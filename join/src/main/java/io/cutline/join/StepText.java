@@ -82,7 +82,7 @@ final class StepText {
     }
 
     private String aggregate(Step.Aggregate aggregate) {
-        if (aggregate.phase() == Step.Aggregate.Phase.FINAL) {
+        if (aggregate.phase().takesStates()) {
             return "merge the partial results";
         }
         List<String> calls = aggregate.calls().stream()

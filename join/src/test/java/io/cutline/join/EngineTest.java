@@ -1,19 +1,19 @@
 package io.cutline.join;
 
+import static io.cutline.join.Plans.MAPPING;
+import static io.cutline.join.Plans.count;
+import static io.cutline.join.Plans.descending;
+import static io.cutline.join.Plans.join;
+import static io.cutline.join.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.FieldType;
-import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
-import io.cutline.core.expr.Exprs;
-import io.cutline.core.expr.Op;
-import io.cutline.core.expr.SortKey;
 import io.cutline.join.plan.Plan;
+import io.cutline.join.spill.Spill;
 import io.cutline.join.worker.ScanReply;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,10 +35,6 @@ import org.junit.jupiter.api.io.TempDir;
 class EngineTest {
     private static final int ORDERS = 30_000;
     private static final int SUPPLIERS = 1_000;
-    private static final Mapping MAPPING = new Mapping(
-            List.of(new Mapping.Field("supplier", FieldType.KEYWORD), new Mapping.Field("number", FieldType.INTEGER)));
-    private static final AggregateCall COUNT =
-            new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
 
     @TempDir
     Path folder;
@@ -61,21 +57,6 @@ class EngineTest {
 
     private static JoinSettings settings(long queryBytes, long nodeBytes, int running, long pageBytes) {
         return new JoinSettings(queryBytes, nodeBytes, running, 0, 2, pageBytes);
-    }
-
-    /** The rows whose number is below a bound. */
-    private static Plan scan(String index, long below) {
-        Expr filter = Exprs.compare(Op.LT, new Expr.Ref(1, Type.INTEGER), new Expr.Literal(Type.INTEGER, below));
-        return new Plan.Scan(
-                index, MAPPING.fields().stream().map(Mapping.Field::column).toList(), filter, List.of(0, 1));
-    }
-
-    private static Plan join(Plan.Join.Kind kind, Plan left, Plan right) {
-        return new Plan.Join(kind, left, right, List.of(new Plan.Join.Key(0, 0, false)), Expr.TRUE);
-    }
-
-    private static Plan count(Plan input) {
-        return new Plan.Aggregate(input, List.of(), List.of(COUNT));
     }
 
     /** Far too many rows to finish. */
@@ -218,11 +199,9 @@ class EngineTest {
 
     @Test
     void limitsNameTheirSettings() throws IOException {
-        start(settings(1 << 25, 1 << 26, 1, 1 << 16));
-        Expr none = new Expr.Literal(Type.BIGINT, null);
-        try (Execution sort =
-                cluster.start("n0", new Plan.Sort(endless(), List.of(new SortKey(1, true, true)), none, none))) {
-            assertThatThrownBy(sort::next).hasMessageContaining("cutline.query_memory");
+        start(settings(1 << 25, 1 << 26, 1, 1 << 16).with(new Spill.Limits(1 << 22, 1 << 22, 0)));
+        try (Execution sort = cluster.start("n0", descending(endless(), 1))) {
+            assertThatThrownBy(sort::next).hasMessageContaining("cutline.query_spill");
         }
         try (Execution first = cluster.start("n0", count(endless()));
                 Execution second = cluster.start("n0", scan("suppliers", 5))) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cut;
 import io.cutline.join.plan.Plan;
+import io.cutline.join.spill.Spill;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Random plans must give the reference's rows, whatever the term cap, the page size and the replies that are lost. */
+/** Random plans must give the reference's rows, whatever the term cap, the page size, the memory and the replies that are lost. */
 @Timeout(600)
 class RandomPlansTest {
     private static final long SEED = Long.getLong("seed", System.nanoTime());
@@ -29,13 +30,25 @@ class RandomPlansTest {
     @TempDir
     Path folder;
 
-    @ParameterizedTest(name = "cap {0}, pages of {1} bytes, {2}% of replies lost")
-    @CsvSource({"65000, 8000000, 0", "65, 8000000, 0", "1, 8000000, 0", "65, 1000, 5", "1, 20000, 5", "65000, 1, 5"})
-    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent) throws IOException {
+    @ParameterizedTest(name = "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes")
+    @CsvSource({
+        "65000, 8000000, 0, 100000000",
+        "65, 8000000, 0, 100000000",
+        "1, 8000000, 0, 100000000",
+        "65, 1000, 5, 100000000",
+        "1, 20000, 5, 100000000",
+        "65000, 1, 5, 100000000",
+        "65000, 8000000, 0, 2000",
+        "65, 1000, 5, 30000"
+    })
+    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent, long spillAbove)
+            throws IOException {
         long seed = SEED + cap + pageBytes;
         RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
-        try (TestCluster cluster =
-                new TestCluster(folder, new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes))) {
+        try (TestCluster cluster = new TestCluster(
+                folder,
+                new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes)
+                        .with(new Spill.Limits(spillAbove, 1 << 30, 0)))) {
             Reference reference = load(cluster, random, cap);
             Cut cut = cluster.cut();
             for (var size : SIZES.entrySet()) {

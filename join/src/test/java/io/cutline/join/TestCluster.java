@@ -72,9 +72,13 @@ final class TestCluster implements AutoCloseable {
             ShardStore store = new LuceneShardStore(System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
-            var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store);
+            var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
             nodes.put(name, new Node(store, new JoinService(host, settings, meters), meters));
         }
+    }
+
+    Path spillFolder(String node) {
+        return folder.resolve(node + "-spill");
     }
 
     /** Makes an index with two shards in each of its groups. */
@@ -171,6 +175,7 @@ final class TestCluster implements AutoCloseable {
     void awaitIdle() {
         List<String> gauges = List.of(
                 "cutline.query.memory",
+                "cutline.query.spill",
                 "cutline.queries.running",
                 "cutline.queries.queued",
                 "cutline.scans.running",

@@ -67,7 +67,12 @@ public final class Node implements AutoCloseable {
                 new SecureRandom());
         engine = new JoinService(
                 new JoinService.Host(
-                        cluster.transport(), queryThread, cluster.catalog(), cluster.data(), cluster.shardStore()),
+                        cluster.transport(),
+                        queryThread,
+                        cluster.catalog(),
+                        cluster.data(),
+                        cluster.shardStore(),
+                        config.data().resolve("spill")),
                 JoinSettings.fromSystem(),
                 meters);
         sessions = new SqlService(cluster.catalog(), cuts, engine, queryThread, InstantSource.system());

@@ -240,7 +240,7 @@ public final class FakeSessions implements Sessions {
 
         @Override
         public Execution.Stats stats() {
-            return new Execution.Stats(0, Map.of(), 0, 0, 0);
+            return new Execution.Stats(0, Map.of(), 0, 0, 0, 0);
         }
 
         @Override

@@ -23,6 +23,7 @@ import org.apache.lucene.util.IOUtils;
  * node, node.spare   the format, the node's name and its roster, twice
  * groups/UUID/       a copy of a group
  * damaged/UUID/      a copy that was set aside, until its successor has caught up
+ * spill/             the temporary files of queries
  * trash/             what is being deleted
  * </pre>
  */

@@ -1,107 +1,125 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Vector;
-import io.cutline.core.expr.AggregateCall;
-import io.cutline.core.expr.aggregate.Accumulator;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.cutline.join.spill.Run;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** Hash aggregation, in any phase. */
+/**
+ * Hash aggregation, in any phase.
+ *
+ * <p>When the groups outgrow memory, their states go to partitions on disk and it starts afresh. At the end each partition is
+ * merged by an aggregation of its own, which may spill in turn. A DISTINCT call has another aggregation in front of it, to drop
+ * the repeats, so its state can be merged like any other.
+ */
 final class Aggregating extends Operator {
     private final Step.Aggregate step;
     private final Context context;
+    private final int level;
     private final Memory memory;
-    private final KeyIndex groups;
-    private final List<Accumulator> accumulators = new ArrayList<>();
-    /** For each DISTINCT call, by its position, the arguments seen in each group. */
-    private final Map<Integer, KeyIndex> seen = new HashMap<>();
+    /** By the position of the call. */
+    private final Map<Integer, Aggregating> distinct = new TreeMap<>();
+
+    private Groups groups;
+    /** Null while the groups fit. */
+    private Partitions spilled;
 
     Aggregating(Step.Aggregate step, Context context, Sink next) {
+        this(step, context, 0, next);
+    }
+
+    private Aggregating(Step.Aggregate step, Context context, int level, Sink next) {
         super(next);
         this.step = step;
         this.context = context;
+        this.level = level;
         memory = context.memory().part();
-        groups = new KeyIndex(Batches.pick(step.types(), step.groupBy()), 0);
-        step.calls().forEach(call -> accumulators.add(Accumulator.of(call, step.types())));
-        if (step.groupBy().isEmpty()) {
-            groups.add(new Batch(1, List.of()));
+        groups = new Groups(step);
+        for (int call = 0; call < step.calls().size(); call++) {
+            if (step.calls().get(call).distinct() && !step.phase().takesStates()) {
+                distinct.put(call, withoutRepeats(call));
+            }
         }
+    }
+
+    private Aggregating withoutRepeats(int call) {
+        List<Integer> columns = Groups.distinctColumns(step, step.calls().get(call));
+        var dropRepeats = new Step.Aggregate(Step.Aggregate.Phase.WHOLE, step.types(), columns, List.of());
+        return new Aggregating(dropRepeats, context, rows -> {
+            groups.add(call, rows, groups.ofLeadingKeys(rows));
+            chargeOrSpill();
+            return true;
+        });
     }
 
     @Override
     public boolean accept(Batch rows) {
-        if (step.phase() == Step.Aggregate.Phase.FINAL) {
-            merge(rows);
+        if (step.phase().takesStates()) {
+            groups.merge(rows);
         } else {
-            add(rows);
+            int[] groupOf = groups.of(Batches.columns(rows, step.groupBy()));
+            for (int call = 0; call < step.calls().size(); call++) {
+                if (distinct.containsKey(call)) {
+                    distinct.get(call).accept(rows);
+                } else {
+                    groups.add(call, rows, groupOf);
+                }
+            }
         }
-        long bytes = groups.sizeInBytes();
-        for (Accumulator accumulator : accumulators) {
-            bytes += accumulator.sizeInBytes();
-        }
-        for (KeyIndex arguments : seen.values()) {
-            bytes += arguments.sizeInBytes();
-        }
-        memory.set(bytes);
+        chargeOrSpill();
         return true;
     }
 
-    private int[] groupsOf(Batch keys) {
-        return keys.columns().isEmpty() ? new int[keys.rows()] : groups.add(keys);
-    }
-
-    private void add(Batch rows) {
-        int[] groupOf = groupsOf(Batches.columns(rows, step.groupBy()));
-        for (int i = 0; i < accumulators.size(); i++) {
-            int[] admitted = step.calls().get(i).distinct() ? withoutRepeats(i, rows, groupOf) : groupOf;
-            accumulators.get(i).add(rows, admitted, groups.size());
+    private void chargeOrSpill() {
+        boolean divisible = context.spill().isPresent() && groups.size() > 1 && level < Partitions.LEVELS;
+        if (!divisible) {
+            memory.set(groups.sizeInBytes());
+        } else if (!memory.trySet(2 * groups.sizeInBytes())) {
+            // Twice, because the arrays double before they can be charged, and are copied on their way out.
+            spill();
         }
     }
 
-    /** Gives -1 for a row whose group has had its arguments. The filter is part of the key: a row that fails it hides none. */
-    private int[] withoutRepeats(int position, Batch rows, int[] groupOf) {
-        AggregateCall call = step.calls().get(position);
-        List<Integer> key = new ArrayList<>(step.groupBy());
-        key.addAll(call.args());
-        if (call.filter() >= 0) {
-            key.add(call.filter());
+    private void spill() {
+        Batch states = groups.states();
+        groups = new Groups(step);
+        memory.set(0);
+        if (spilled == null) {
+            spilled = new Partitions(
+                    IntStream.range(0, step.groupBy().size()).boxed().toList(), level, context);
         }
-        KeyIndex arguments = seen.computeIfAbsent(position, _ -> new KeyIndex(Batches.pick(step.types(), key), 0));
-        int unused = arguments.size();
-        int[] admitted = arguments.add(Batches.columns(rows, key));
-        for (int row = 0; row < admitted.length; row++) {
-            boolean isNew = admitted[row] == unused;
-            admitted[row] = isNew ? groupOf[row] : -1;
-            unused += isNew ? 1 : 0;
-        }
-        return admitted;
-    }
-
-    private void merge(Batch states) {
-        int column = step.groupBy().size();
-        int[] groupOf = groupsOf(new Batch(states.rows(), states.columns().subList(0, column)));
-        for (Accumulator accumulator : accumulators) {
-            int width = accumulator.stateTypes().size();
-            accumulator.merge(states.columns().subList(column, column + width), groupOf, groups.size());
-            column += width;
-        }
+        context.emit(states, rows -> {
+            spilled.add(rows);
+            return true;
+        });
     }
 
     @Override
     public void finish() {
-        List<Vector> columns = new ArrayList<>(groups.rows().columns());
-        for (Accumulator accumulator : accumulators) {
-            if (step.phase() == Step.Aggregate.Phase.PARTIAL) {
-                columns.addAll(accumulator.state(groups.size()));
-            } else {
-                columns.add(accumulator.result(groups.size()));
+        distinct.values().forEach(Aggregating::finish);
+        if (spilled == null) {
+            Batch rows = step.phase().givesStates() ? groups.states() : groups.results();
+            groups = null;
+            context.emit(rows, next);
+        } else {
+            spill();
+            mergePartitions();
+        }
+        memory.close();
+        next.finish();
+    }
+
+    private void mergePartitions() {
+        Branch output = new Branch(next);
+        for (Run partition : spilled.runs()) {
+            if (partition.rows() > 0 && output.wanted()) {
+                Aggregating merging = new Aggregating(step.fromStates(), context, level + 1, output);
+                context.emit(partition, merging);
+                merging.finish();
             }
         }
-        context.emit(new Batch(groups.size(), columns), next);
-        next.finish();
-        memory.close();
+        spilled.close();
     }
 }

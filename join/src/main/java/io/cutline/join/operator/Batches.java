@@ -40,6 +40,17 @@ final class Batches {
         return picked;
     }
 
+    static List<Type> types(Batch batch) {
+        return batch.columns().stream().map(Vector::type).toList();
+    }
+
+    /** Joins the batches into one, and empties the list so that they can be freed. */
+    static Batch drain(List<Type> types, List<Batch> batches) {
+        Batch all = Batch.concat(types, batches);
+        batches.clear();
+        return all;
+    }
+
     static Batch beside(Batch left, Batch right) {
         List<Vector> columns = new ArrayList<>(left.columns());
         columns.addAll(right.columns());

@@ -34,9 +34,7 @@ public final class Gathering implements Sink {
 
     /** Gives up the rows as one batch. They stay charged. */
     public Batch drain(List<Type> types) {
-        Batch all = Batch.concat(types, batches);
-        batches.clear();
         rows = 0;
-        return all;
+        return Batches.drain(types, batches);
     }
 }

@@ -1,42 +1,45 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
-import java.util.Arrays;
+import io.cutline.core.expr.value.Values;
 
+/** A limit on each group. A group's rows arrive together, so it needs to remember only the last row. */
 final class GroupLimiting extends Operator {
     private final Step.GroupLimit step;
-    private final Memory memory;
-    private final KeyIndex groups;
-    private long[] seen = new long[0];
+    /** Null before the first. */
+    private Batch lastBatch;
 
-    GroupLimiting(Step.GroupLimit step, Context context, Sink next) {
+    private long placeInGroup;
+
+    GroupLimiting(Step.GroupLimit step, Sink next) {
         super(next);
         this.step = step;
-        memory = context.memory().part();
-        groups = new KeyIndex(Batches.pick(step.types(), step.groupBy()), 0);
     }
 
     @Override
     public boolean accept(Batch rows) {
-        int[] groupOf = groups.add(Batches.columns(rows, step.groupBy()));
-        if (seen.length < groups.size()) {
-            seen = Arrays.copyOf(seen, 2 * groups.size());
-        }
-        memory.set(groups.sizeInBytes() + 8L * seen.length);
         int[] kept = new int[rows.rows()];
         int count = 0;
         for (int row = 0; row < rows.rows(); row++) {
-            long place = seen[groupOf[row]]++ - step.limit().offset();
-            if (place >= 0 && place < step.limit().count()) {
+            boolean sameGroup = row > 0
+                    ? sameGroup(rows, row - 1, rows, row)
+                    : lastBatch != null && sameGroup(lastBatch, lastBatch.rows() - 1, rows, row);
+            placeInGroup = sameGroup ? placeInGroup + 1 : 0;
+            if (placeInGroup >= step.limit().offset()
+                    && placeInGroup < step.limit().end()) {
                 kept[count++] = row;
             }
+            lastBatch = rows;
         }
         return pass(Batches.keep(rows, kept, count));
     }
 
-    @Override
-    public void finish() {
-        memory.close();
-        next.finish();
+    private boolean sameGroup(Batch one, int oneRow, Batch other, int otherRow) {
+        for (int column : step.groupBy()) {
+            if (!Values.equal(one.column(column), oneRow, other.column(column), otherRow)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -1,7 +1,6 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
@@ -16,7 +15,7 @@ import java.util.stream.IntStream;
  * <p>The chains travel with the rows, so a worker has the distinct keys without hashing, and in the same order as
  * every other node. That order is what gives a key batch the same meaning on each copy of a shard.
  */
-public final class JoinTable {
+public final class JoinTable implements Table {
     public static final Codec<JoinTable> CODEC = new Codec<>() {
         private final Codec<Chains> chains = Codec.of(Chains.class);
 
@@ -53,7 +52,7 @@ public final class JoinTable {
         List<Integer> keyColumns = keys.stream().map(Key::column).toList();
         Batch keyRows = Batches.columns(rows, keyColumns);
         context.memory().set(sizeInBytes(rows));
-        KeyIndex index = new KeyIndex(typesOf(keyRows), rows.rows());
+        KeyIndex index = new KeyIndex(Batches.types(keyRows), rows.rows());
         int[] first = new int[rows.rows()];
         int[] next = new int[rows.rows()];
         Arrays.fill(first, -1);
@@ -86,8 +85,14 @@ public final class JoinTable {
         return Arrays.copyOf(picked, count);
     }
 
-    private static List<Type> typesOf(Batch rows) {
-        return rows.columns().stream().map(Vector::type).toList();
+    @Override
+    public boolean mayMatch() {
+        return keyCount() > 0;
+    }
+
+    @Override
+    public void replay(Context context, Sink sink) {
+        context.emit(rows(), sink);
     }
 
     public Batch rows() {
@@ -123,7 +128,7 @@ public final class JoinTable {
         return sizeInBytes(rows());
     }
 
-    private static long sizeInBytes(Batch rows) {
+    static long sizeInBytes(Batch rows) {
         return rows.sizeInBytes() + 48L * rows.rows();
     }
 
@@ -148,7 +153,7 @@ public final class JoinTable {
     private synchronized KeyIndex index() {
         if (index == null) {
             Batch keyRows = keyRows();
-            index = new KeyIndex(typesOf(keyRows), keyCount());
+            index = new KeyIndex(Batches.types(keyRows), keyCount());
             index.add(keyRows);
         }
         return index;

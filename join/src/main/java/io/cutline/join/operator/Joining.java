@@ -1,7 +1,6 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.join.plan.Plan;
@@ -19,11 +18,11 @@ final class Joining extends Operator {
     private final int[] tableRows = new int[Batch.TARGET_ROWS];
     private boolean wanted = true;
 
-    Joining(Step.Probe step, Context context, Sink next) {
+    Joining(Step.Probe step, JoinTable table, Context context, Sink next) {
         super(next);
         this.step = step;
         this.context = context;
-        table = context.tables().apply(step.table());
+        this.table = table;
         residual =
                 Optional.of(step.residual()).filter(e -> !e.equals(Expr.TRUE)).map(Evaluator::compile);
         tracksTable = step.tracksTable();
@@ -32,6 +31,12 @@ final class Joining extends Operator {
 
     @Override
     public boolean accept(Batch input) {
+        passAlone(input, match(input));
+        return wanted;
+    }
+
+    /** Hands on the pairs, if they are output, and says which of the input's rows matched. */
+    boolean[] match(Batch input) {
         int[] firstMatches = table.firstMatches(Batches.columns(input, step.keys()));
         boolean[] inputMatched = new boolean[input.rows()];
         if (step.pairs() || residual.isPresent()) {
@@ -39,11 +44,15 @@ final class Joining extends Operator {
         } else {
             markMatches(firstMatches, inputMatched);
         }
+        return inputMatched;
+    }
+
+    /** Hands on the input's rows that are output without a partner. */
+    void passAlone(Batch input, boolean[] inputMatched) {
         if (wanted && (step.keepsUnmatchedInput() || !(step.pairs() || step.tableIsLeft()))) {
             Batch alone = select(input, inputMatched);
             wanted = pass(step.pairs() ? pair(alone, noTableRows(alone.rows())) : alone);
         }
-        return wanted;
     }
 
     private void tryPairs(Batch input, int[] firstMatches, boolean[] inputMatched) {
@@ -122,7 +131,7 @@ final class Joining extends Operator {
     }
 
     private Batch noTableRows(int count) {
-        return Batches.nulls(table.rows().columns().stream().map(Vector::type).toList(), count);
+        return Batches.nulls(Batches.types(table.rows()), count);
     }
 
     private Batch pair(Batch input, Batch fromTable) {

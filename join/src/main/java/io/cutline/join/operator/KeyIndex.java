@@ -75,7 +75,7 @@ final class KeyIndex {
         return hashes.length * (16L + 9L * stored.length) + objectBytes;
     }
 
-    private static long[] hash(Batch rows) {
+    static long[] hash(Batch rows) {
         long[] hashOf = new long[rows.rows()];
         for (Vector column : rows.columns()) {
             Values.hashInto(column, hashOf);

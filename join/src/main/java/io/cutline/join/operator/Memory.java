@@ -1,51 +1,79 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.ErrorCode;
+import java.util.Optional;
 
-/** An account of bytes held. A charge counts against every account above it too. Thread-safe. */
+/**
+ * An account of bytes held. A charge counts against every account above it too. Thread-safe.
+ *
+ * <p>What could go to disk instead is charged with {@link #trySet}, which gives up at a soft limit. The room between that
+ * and the hard limit is left for what cannot, such as pages on their way.
+ */
 public final class Memory implements AutoCloseable {
+    /** An operator may keep this share of its query's soft limit whatever others hold, so that it always gets on. */
+    private static final int ASSURED_SHARE = 16;
+
+    private record Limit(long softBytes, long hardBytes, ErrorCode code, String setting) {
+        static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE, ErrorCode.INTERNAL, "");
+    }
+
     private final Memory parent;
-    private final long limit;
-    private final String setting;
+    private final Limit limit;
+    private final long assuredBytes;
     private long used;
     private boolean closed;
 
-    private Memory(Memory parent, long limit, String setting) {
+    private Memory(Memory parent, Limit limit, long assuredBytes) {
         this.parent = parent;
         this.limit = limit;
-        this.setting = setting;
+        this.assuredBytes = assuredBytes;
     }
 
-    public static Memory ofNode(long limit) {
-        return new Memory(null, limit, "cutline.node_query_memory");
+    /** Its refusal is overload: the same charge may be granted once other queries have ended. */
+    public static Memory ofNode(long bytes) {
+        return new Memory(null, new Limit(bytes / 4 * 3, bytes, ErrorCode.OVERLOADED, "cutline.node_query_memory"), 0);
     }
 
-    public Memory forQuery(long limit) {
-        return new Memory(this, limit, "cutline.query_memory");
+    public Memory forQuery(long softBytes, long hardBytes) {
+        Limit own = new Limit(softBytes, hardBytes, ErrorCode.OUT_OF_MEMORY, "cutline.query_memory");
+        return new Memory(this, own, softBytes / ASSURED_SHARE);
     }
 
     /** An account with no limit of its own, so that what it holds can be measured and given back together. */
     public Memory part() {
-        return new Memory(this, Long.MAX_VALUE, setting);
+        return new Memory(this, Limit.NONE, assuredBytes);
     }
 
     /** Charges for more bytes, or gives some back. A charge that is refused changes nothing. */
-    public synchronized void add(long bytes) {
-        if (closed || bytes == 0) {
-            return;
-        }
-        if (bytes > limit - used) {
-            throw ErrorCode.OUT_OF_MEMORY.error(
-                    "the query needs more memory than ", setting, " allows (", limit, " bytes)");
-        }
-        if (parent != null) {
-            parent.add(bytes);
-        }
-        used += bytes;
+    public void add(long bytes) {
+        charge(bytes, false).ifPresent(hit -> {
+            throw hit.code.error(
+                    "the query needs more memory than ", hit.setting, " allows (", hit.hardBytes, " bytes)");
+        });
     }
 
     public synchronized void set(long bytes) {
         add(bytes - used);
+    }
+
+    /** False, and nothing changed, if the caller should spill instead. */
+    public synchronized boolean trySet(long bytes) {
+        return charge(bytes - used, bytes > assuredBytes).isEmpty();
+    }
+
+    /** Gives the limit that refused, if one did. */
+    private synchronized Optional<Limit> charge(long bytes, boolean soft) {
+        if (closed || bytes == 0) {
+            return Optional.empty();
+        }
+        if (bytes > 0 && bytes > (soft ? limit.softBytes : limit.hardBytes) - used) {
+            return Optional.of(limit);
+        }
+        Optional<Limit> refusal = parent == null ? Optional.empty() : parent.charge(bytes, soft);
+        if (refusal.isEmpty()) {
+            used += bytes;
+        }
+        return refusal;
     }
 
     public synchronized long used() {

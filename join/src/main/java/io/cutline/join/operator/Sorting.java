@@ -8,7 +8,7 @@ import org.apache.lucene.util.IntroSorter;
 
 /**
  * ORDER BY. Under a limit it trims its buffer to the best rows whenever that has grown by a quarter, and lets in only
- * rows that beat the worst of them.
+ * rows that beat the worst of them. A buffer that outgrows memory becomes a sorted run on disk.
  */
 final class Sorting extends Operator {
     private static final int COMPARISONS_PER_CHECKPOINT = 1 << 14;
@@ -18,6 +18,10 @@ final class Sorting extends Operator {
     private final RowOrder order;
     private final Memory memory;
     private final Gathering buffer;
+    /** Room for the copy that sorting makes of the buffer. */
+    private final Memory copy;
+    /** Null while the rows fit. */
+    private SortedRuns spilled;
     /** The last row that is wanted, or null until there are enough. */
     private Batch worst;
 
@@ -30,6 +34,7 @@ final class Sorting extends Operator {
         order = new RowOrder(step.keys());
         memory = context.memory().part();
         buffer = new Gathering(memory);
+        copy = context.memory().part();
     }
 
     @Override
@@ -39,6 +44,9 @@ final class Sorting extends Operator {
             buffer.accept(promising);
             if (buffer.rows() - step.keep() >= (worst == null ? 0 : step.keep() / 4)) {
                 trim();
+            }
+            if (context.spill().isPresent() && !copy.trySet(memory.used())) {
+                spill();
             }
         }
         return true;
@@ -72,8 +80,26 @@ final class Sorting extends Operator {
         buffer.accept(best);
     }
 
+    private void spill() {
+        if (spilled == null) {
+            spilled = new SortedRuns(step, context);
+        }
+        emitBuffer(spilled.newRun());
+    }
+
     @Override
     public void finish() {
+        if (spilled == null) {
+            emitBuffer(next);
+        } else {
+            spill();
+            spilled.mergeInto(next);
+            spilled.close();
+        }
+        next.finish();
+    }
+
+    private void emitBuffer(Sink sink) {
         Ranking ranking = new Ranking(buffer.drain(step.types()));
         ranking.sort();
         int count = (int) Math.min(step.keep(), ranking.positions.length);
@@ -81,10 +107,10 @@ final class Sorting extends Operator {
         for (int from = 0; from < count && wanted; from += Batch.TARGET_ROWS) {
             context.checkpoint().run();
             int[] picked = Arrays.copyOfRange(ranking.positions, from, Math.min(count, from + Batch.TARGET_ROWS));
-            wanted = next.accept(ranking.rows.gather(picked, picked.length));
+            wanted = sink.accept(ranking.rows.gather(picked, picked.length));
         }
-        next.finish();
-        memory.close();
+        memory.set(0);
+        copy.set(0);
     }
 
     /** Orders the positions of rows, and leaves the rows where they are. */

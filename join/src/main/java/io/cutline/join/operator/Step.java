@@ -41,14 +41,29 @@ public sealed interface Step {
         }
     }
 
-    /** In the final phase, {@code types} and {@code groupBy} still describe the input of the partial phase. */
+    /** In a phase that takes states, {@code types} and {@code groupBy} still describe the input of the partial phase. */
     record Aggregate(Phase phase, List<Type> types, List<Integer> groupBy, List<AggregateCall> calls) implements Step {
         public enum Phase {
             WHOLE,
             /** Gives each group's columns and the states of its aggregates. */
             PARTIAL,
-            /** Merges those. */
-            FINAL
+            /** Merges those into fewer. */
+            MERGE,
+            /** Merges them into results. */
+            FINAL;
+
+            public boolean takesStates() {
+                return this == MERGE || this == FINAL;
+            }
+
+            public boolean givesStates() {
+                return this == PARTIAL || this == MERGE;
+            }
+        }
+
+        /** The step that gives what this one gives, but from partial states. */
+        public Aggregate fromStates() {
+            return in(phase.givesStates() ? Phase.MERGE : Phase.FINAL);
         }
 
         public Aggregate in(Phase other) {
@@ -66,6 +81,6 @@ public sealed interface Step {
         }
     }
 
-    /** A {@link Limit} on each group, by the order in which rows arrive. */
-    record GroupLimit(List<Type> types, List<Integer> groupBy, Limit limit) implements Step {}
+    /** A {@link Limit} on each group. A group's rows must arrive together, and in order. */
+    record GroupLimit(List<Integer> groupBy, Limit limit) implements Step {}
 }

@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Step;
 import io.cutline.join.plan.Plan;
@@ -133,11 +134,13 @@ public final class Planner {
 
     private Flow groupLimit(Plan.GroupLimit limit, List<Demand> demands) {
         Flow flow = flow(limit.input(), demands);
-        if (!limit.keys().isEmpty()) {
-            flow = flow.then(new Step.Sort(limit.types(), limit.keys(), Step.ALL));
+        List<SortKey> keys = new ArrayList<>();
+        limit.groupBy().forEach(column -> keys.add(new SortKey(column, false, false)));
+        keys.addAll(limit.keys());
+        if (!keys.isEmpty()) {
+            flow = flow.then(new Step.Sort(limit.types(), keys, Step.ALL));
         }
-        return flow.then(
-                new Step.GroupLimit(limit.types(), limit.groupBy(), binding.bind(limit.offset(), limit.limit())));
+        return flow.then(new Step.GroupLimit(limit.groupBy(), binding.bind(limit.offset(), limit.limit())));
     }
 
     private Flow shared(Plan.Shared shared) {

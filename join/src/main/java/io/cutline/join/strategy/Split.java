@@ -26,7 +26,7 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
                 onWorkers.add(partial.get());
                 List<Step> onCoordinator = new ArrayList<>(steps.subList(rowByRow, steps.size()));
                 if (next instanceof Step.Aggregate aggregate) {
-                    onCoordinator.set(0, aggregate.in(Step.Aggregate.Phase.FINAL));
+                    onCoordinator.set(0, aggregate.fromStates());
                 }
                 return new Split(onWorkers, onCoordinator);
             }

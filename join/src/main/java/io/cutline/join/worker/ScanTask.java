@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -74,7 +75,8 @@ final class ScanTask {
                 Context context = new Context(
                         memory.part(),
                         () -> checkpoint(turn),
-                        fragment.fragment().tables()::get);
+                        fragment.fragment().tables()::get,
+                        Optional.empty());
                 checkpoint(turn);
                 Slice.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
                 add(outcome, context.memory().used());

@@ -93,6 +93,7 @@ final class ResultJson {
         }
         json.writeEndObject();
         json.writeNumberField("bytes_shipped", stats.bytesShipped());
+        json.writeNumberField("bytes_spilled", stats.bytesSpilled());
         json.writeNumberField("retries", stats.retries());
         json.writeNumberField("hedges", stats.hedges());
         json.writeEndObject();

@@ -14,7 +14,7 @@ import java.util.Optional;
 
 /** The result of a command or of EXPLAIN: a tag, and perhaps a few rows of text. */
 final class TextResult implements Result {
-    private static final Execution.Stats NO_WORK = new Execution.Stats(0, Map.of(), 0, 0, 0);
+    private static final Execution.Stats NO_WORK = new Execution.Stats(0, Map.of(), 0, 0, 0, 0);
 
     private final String tag;
     private final Optional<List<Column>> columns;

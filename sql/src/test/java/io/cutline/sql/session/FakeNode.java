@@ -170,7 +170,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
             @Override
             public Stats stats() {
-                return new Stats(0, Map.of(), 0, 0, 0);
+                return new Stats(0, Map.of(), 0, 0, 0, 0);
             }
 
             @Override

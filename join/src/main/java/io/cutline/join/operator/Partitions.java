@@ -1,0 +1,81 @@
+package io.cutline.join.operator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.join.spill.Run;
+import io.cutline.join.spill.Spill;
+import io.cutline.join.spill.SpillFile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Divides rows among runs on disk, so that rows with equal keys are in the run of the same number. */
+final class Partitions implements AutoCloseable {
+    private static final int BITS = 5;
+    static final int COUNT = 1 << BITS;
+    /** Each level uses other bits of the hash, from the top. The low half is for {@link KeyIndex}. */
+    static final int LEVELS = Integer.SIZE / BITS;
+
+    private final List<Integer> keys;
+    private final int level;
+    private final Memory memory;
+    private final Gathering waiting;
+    private final long mostWaitingBytes;
+    private final SpillFile file;
+    private final List<Run> runs;
+
+    /** @param level how often these rows have been divided by these keys before */
+    Partitions(List<Integer> keys, int level, Context context) {
+        this.keys = keys;
+        this.level = level;
+        Spill spill = context.spill().orElseThrow();
+        memory = context.memory().part();
+        waiting = new Gathering(memory);
+        mostWaitingBytes = COUNT * spill.blockBytes() / 2;
+        file = spill.newFile();
+        runs = Stream.generate(file::newRun).limit(COUNT).toList();
+    }
+
+    void add(Batch rows) {
+        waiting.accept(rows);
+        if (memory.used() > mostWaitingBytes) {
+            write();
+        }
+    }
+
+    /** With every row added so far. */
+    List<Run> runs() {
+        write();
+        return runs;
+    }
+
+    private void write() {
+        if (waiting.rows() == 0) {
+            return;
+        }
+        Batch rows = waiting.drain(Batches.types(waiting.batches().getFirst()));
+        long[] hashes = KeyIndex.hash(Batches.columns(rows, keys));
+        int[] counts = new int[COUNT];
+        for (long hash : hashes) {
+            counts[partitionOf(hash)]++;
+        }
+        int[][] picked = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+        for (int row = 0; row < hashes.length; row++) {
+            int partition = partitionOf(hashes[row]);
+            picked[partition][--counts[partition]] = row;
+        }
+        for (int partition = 0; partition < COUNT; partition++) {
+            runs.get(partition).add(rows.gather(picked[partition], picked[partition].length));
+        }
+        memory.set(0);
+    }
+
+    private int partitionOf(long hash) {
+        return (int) (hash << (BITS * level) >>> (Long.SIZE - BITS));
+    }
+
+    @Override
+    public void close() {
+        file.close();
+        memory.close();
+    }
+}

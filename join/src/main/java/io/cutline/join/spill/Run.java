@@ -1,0 +1,41 @@
+package io.cutline.join.spill;
+
+import io.cutline.core.data.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Rows on disk, in the order in which they were added, as numbered blocks that are never empty. */
+public final class Run {
+    private final SpillFile file;
+    private final long blockBytes;
+    private final List<SpillFile.Block> blocks = new ArrayList<>();
+    private long rows;
+
+    Run(SpillFile file, long blockBytes) {
+        this.file = file;
+        this.blockBytes = blockBytes;
+    }
+
+    public void add(Batch batch) {
+        int step = Math.clamp(batch.rows() * blockBytes / (batch.sizeInBytes() + 1), 1, Batch.TARGET_ROWS);
+        for (int from = 0; from < batch.rows(); from += step) {
+            int[] picked =
+                    IntStream.range(from, Math.min(batch.rows(), from + step)).toArray();
+            blocks.add(file.append(batch.gather(picked, picked.length)));
+        }
+        rows += batch.rows();
+    }
+
+    public long rows() {
+        return rows;
+    }
+
+    public int blocks() {
+        return blocks.size();
+    }
+
+    public Batch read(int block) {
+        return file.read(blocks.get(block));
+    }
+}
