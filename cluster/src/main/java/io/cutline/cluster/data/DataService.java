@@ -28,6 +28,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
@@ -35,8 +36,10 @@ import org.apache.lucene.index.CorruptIndexException;
 /** The copies of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
-    /** Spreads out the commits' fsyncs, which would otherwise delay the logs' own. */
-    private static final Duration PAUSE_BETWEEN_COMMITS = Duration.ofMillis(20);
+    /** The pauses of one checkpoint together. Without them, flushes, fsyncs and the merges that follow come in a burst. */
+    private static final Duration SPREAD_COMMITS_OVER = Duration.ofSeconds(22);
+
+    private static final Duration MAX_PAUSE_BETWEEN_COMMITS = Duration.ofMillis(100);
 
     private static final int MAX_QUEUED_REQUESTS = 10_000;
 
@@ -47,6 +50,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final WriteAdmission admission;
     private final InstantSource wallClock;
     private final Map<UUID, GroupCopy> copies = new ConcurrentHashMap<>();
+    private final AtomicInteger hurried = new AtomicInteger();
     private final ThreadScheduler holds = new ThreadScheduler("holds");
     private final ExecutorService requests = new ThreadPoolExecutor(
             4,
@@ -77,7 +81,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         // Nodes that start together should not commit together.
         long everyMillis = CHECKPOINT_EVERY.toMillis();
         checkpoints.scheduleAtFixedRate(
-                () -> checkpoint(() -> LockSupport.parkNanos(PAUSE_BETWEEN_COMMITS.toNanos())),
+                this::checkpoint,
                 everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2),
                 everyMillis,
                 TimeUnit.MILLISECONDS);
@@ -121,11 +125,20 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     /** Checkpoints every copy without pauses, so that the next start has little to replay. */
     public void checkpointNow() {
-        CompletableFuture.runAsync(() -> checkpoint(() -> {}), checkpoints).join();
+        hurried.incrementAndGet();
+        try {
+            CompletableFuture.runAsync(this::checkpoint, checkpoints).join();
+        } finally {
+            hurried.decrementAndGet();
+        }
     }
 
-    private void checkpoint(Runnable betweenShards) {
-        copies.values().forEach(copy -> copy.checkpoint(betweenShards));
+    private void checkpoint() {
+        int shards = copies.values().stream().mapToInt(GroupCopy::shardCount).sum();
+        long pauseNanos =
+                Math.min(MAX_PAUSE_BETWEEN_COMMITS.toNanos(), SPREAD_COMMITS_OVER.toNanos() / Math.max(1, shards));
+        copies.values()
+                .forEach(copy -> copy.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos)));
     }
 
     @Override

@@ -82,6 +82,10 @@ public final class GroupCopy implements Replica {
         return role == RaftCopy.Role.FOLLOWER || role == RaftCopy.Role.LEADER;
     }
 
+    int shardCount() {
+        return machine.files().shards().size();
+    }
+
     Shard shard(int number) {
         return machine.files().shard(number);
     }
