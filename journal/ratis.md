@@ -16,7 +16,7 @@ A custom `RpcType` sends votes over our transport, and peers are known by name. 
 (`Replicator`). Its own never forgets what a follower acknowledged, sends no heartbeat while an append is under way,
 and tells a follower of a commit only with the next entry or heartbeat, which would leave scans on followers behind the
 cut. Ours has one append under way, of up to 1 MB, on the write lane. It pings on the control lane while it waits, and
-sends news of a commit after 20 ms if no entry comes to carry it.
+sends news of a commit after 50 ms if no entry comes to carry it.
 
 `confirmLeadership` is a round of term checks, one message a peer for all the groups that ask together.
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +32,7 @@ final class LogFolder {
     private final Path current;
     private final Path voteFile;
     private final Path configurationFile;
-    private List<Segment> synced = List.of();
+    private String[] syncedNames = {};
 
     LogFolder(Path root, UUID group) {
         this.root = root;
@@ -57,12 +58,12 @@ final class LogFolder {
         }
     }
 
-    /** Ratis syncs what is in its files, but not their names. */
+    /** Ratis syncs what is in its files, but not their names. This runs for every append, so it parses nothing. */
     synchronized void syncNewSegments() throws IOException {
-        List<Segment> segments = segments();
-        if (!segments.equals(synced)) {
+        String[] names = current.toFile().list();
+        if (names == null || !Arrays.equals(names, syncedNames)) {
             IOUtils.fsync(current, true);
-            synced = segments;
+            syncedNames = names;
         }
     }
 
