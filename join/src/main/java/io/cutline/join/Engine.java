@@ -16,7 +16,23 @@ public interface Engine {
      * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
      * @param cache whether work of earlier queries may be reused
      */
-    record Query(Plan plan, List<Expr.Literal> params, Map<String, IndexInfo> indices, Cut cut, boolean cache) {}
+    record Query(
+            Plan plan,
+            List<Expr.Literal> params,
+            Map<String, IndexInfo> indices,
+            Cut cut,
+            boolean cache,
+            KeyTravel keyTravel) {}
+
+    /** How a join's keys go to the other side's shards. The answer is the same either way. */
+    enum KeyTravel {
+        /** Whichever should cost less. */
+        AUTO,
+        /** As lists of terms, in batches under the index's cap. */
+        EXACT,
+        /** As a Bloom filter, whose false positives the join removes. */
+        FILTER
+    }
 
     /** Returns at once. The work begins with the first {@link Execution#next}. */
     Execution start(Query query);

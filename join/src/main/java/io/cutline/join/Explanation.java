@@ -5,6 +5,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.KeyCosts;
 import io.cutline.join.strategy.Split;
 import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Fragment;
@@ -45,7 +46,7 @@ final class Explanation {
         List<String> columns = switch (flow.source()) {
             case Flow.Scan scan -> {
                 split = reportOf(scan).map(report -> report.split).orElseGet(() -> Split.of(flow.steps(), _ -> true));
-                yield scan(scan, indent);
+                yield scan(scan, split, indent);
             }
             case Flow.Values values -> {
                 lines.add(indent + "Values (" + values.rows().rows() + " rows)");
@@ -70,7 +71,7 @@ final class Explanation {
         return text.columns();
     }
 
-    private List<String> scan(Flow.Scan scan, String indent) {
+    private List<String> scan(Flow.Scan scan, Split split, String indent) {
         IndexSettings settings = query.indices().get(scan.index()).settings();
         List<String> names = scan.spec().columns().stream()
                 .map(column -> scan.index() + "." + column.name())
@@ -92,7 +93,9 @@ final class Explanation {
                     names.get(key.column()),
                     tableColumns.get(key.table()).get(source),
                     key.table() + 1,
-                    travel(scan, key, settings.maxTermsCount())));
+                    reportOf(scan)
+                            .map(report -> travel(report.keys, key, settings.maxTermsCount()))
+                            .orElseGet(() -> expectedTravel(scan, split, key, settings.maxTermsCount()))));
         }
         if (reports.isPresent()) {
             reportOf(scan).ifPresentOrElse(report -> actual(report, indent), () -> lines.add(indent + "  Never ran"));
@@ -100,12 +103,35 @@ final class Explanation {
         return scan.spec().output().stream().map(names::get).toList();
     }
 
-    private String travel(Flow.Scan scan, Fragment.KeyFilter key, int cap) {
-        Optional<ScanReport> report = reportOf(scan);
-        if (report.isEmpty()) {
-            return format("sent once to each worker, in exact batches of at most %,d", cap);
+    /** The choice itself waits until the keys are known, and a sample has shown how many rows they match. */
+    private String expectedTravel(Flow.Scan scan, Split split, Fragment.KeyFilter key, int cap) {
+        double keys = strategy.tables().get(key.table()).expectedRows();
+        double rows = KeyCosts.rowsToBreakEven(scan, key, keys);
+        String exact = format("in exact batches of at most %,d", cap);
+        String filter = "in a filter, rechecked at the join";
+        String way = switch (query.keyTravel()) {
+            case EXACT -> exact;
+            case FILTER -> filter;
+            case AUTO -> {
+                if (rows <= 0) {
+                    yield exact;
+                }
+                yield split.joinedOnWorkers().contains(key.table())
+                        ? format("%s if over %,.0f rows match, and otherwise %s", exact, rows, filter)
+                        : filter;
+            }
+        };
+        return format("about %,.0f keys, sent once to each worker %s", keys, way);
+    }
+
+    private static String travel(SentKeys sent, Fragment.KeyFilter key, int cap) {
+        SentKeys.Filter filter = sent.filters().get(key);
+        if (filter != null) {
+            return format(
+                    "keys=%,d in a filter of %,d bytes, rechecked at the join",
+                    filter.keys(), filter.bits().sizeInBytes());
         }
-        Integer count = report.get().keys.counts().get(key);
+        Integer count = sent.lists().get(key);
         return count == null
                 ? "not sent, but checked at the join"
                 : format("keys=%,d in exact batches=%,d", count, Math.ceilDiv(count, cap));

@@ -5,49 +5,108 @@ import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Table;
 import io.cutline.join.strategy.Estimate;
 import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.KeyCosts;
 import io.cutline.join.worker.Fragment;
+import io.cutline.shard.BloomFilter;
+import io.cutline.shard.ScanSpec;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
 
-/** Chooses which of the key filters that a scan is offered are sent. A join above checks whatever is left out. */
+/** Chooses which of the key sets that a scan is offered are sent, and whether exactly or as a filter. */
 final class KeyChoice {
     /** Keys that outnumber the rows by this much cost more to send than the rows do to fetch. */
     private static final int KEYS_PER_ROW = 8;
 
     private static final int ALWAYS_WORTH_SENDING = 10_000;
 
-    private KeyChoice() {}
+    private final Flow.Scan scan;
+    private final Engine.KeyTravel travel;
+    private final ToDoubleFunction<ScanSpec> matches;
+    private final Map<Fragment.KeyFilter, Vector> offered = new LinkedHashMap<>();
+    private final Map<Fragment.KeyFilter, SentKeys.Filter> built = new HashMap<>();
 
-    /**
-     * Every list that fits the cap, and the shortest that does not. Batching two would take a scan for each pair of batches.
-     *
-     * @param mostBytes of any one list
-     */
-    static ScanReport.Keys choose(Flow.Scan scan, IntFunction<Table> tables, int cap, long mostBytes) {
+    /** @param matches estimates a scan's rows from a sample */
+    KeyChoice(Flow.Scan scan, IntFunction<Table> tables, Engine.KeyTravel travel, ToDoubleFunction<ScanSpec> matches) {
+        this.scan = scan;
+        this.travel = travel;
+        this.matches = matches;
         double worthSending = ALWAYS_WORTH_SENDING
                 + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
-        Map<Fragment.KeyFilter, Integer> counts = new LinkedHashMap<>();
-        for (Fragment.KeyFilter filter : scan.keys()) {
-            if (!(tables.apply(filter.table()) instanceof JoinTable table)) {
-                continue;
-            }
-            Vector values = table.distinct(filter.key());
-            if (values.size() <= worthSending && values.sizeInBytes() <= mostBytes && !hasNull(values)) {
-                counts.put(filter, values.size());
+        for (Fragment.KeyFilter key : scan.keys()) {
+            if (tables.apply(key.table()) instanceof JoinTable table) {
+                Vector values = table.distinct(key.key());
+                if (values.size() <= worthSending && !hasNull(values)) {
+                    offered.put(key, values);
+                }
             }
         }
-        counts.keySet().stream()
-                .filter(filter -> counts.get(filter) > cap)
-                .sorted(Comparator.comparing(counts::get))
-                .skip(1)
-                .toList()
-                .forEach(counts::remove);
-        return new ScanReport.Keys(counts);
     }
 
-    /** A table has NULL among its keys only if NULL matches NULL, which a list of terms cannot say. */
+    /**
+     * Of the exact lists only the shortest may exceed the cap, since batching two would take a scan for each pair of batches.
+     *
+     * @param joinedOnWorkers the tables that workers would join if they were sent
+     * @param mostBytes of any one list
+     */
+    SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
+        Set<Integer> unsent = new HashSet<>();
+        for (Fragment.KeyFilter key : offered.keySet()) {
+            if (!unsent.contains(key.table()) && prefersFilter(key, joinedOnWorkers.contains(key.table()))) {
+                unsent.add(key.table());
+            }
+        }
+        SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent);
+        boolean batched = false;
+        for (Fragment.KeyFilter key : shortestFirst()) {
+            Vector values = offered.get(key);
+            boolean overCap = values.size() > cap;
+            if (unsent.contains(key.table()) || (overCap && batched) || values.sizeInBytes() > mostBytes) {
+                sent.filters().put(key, filterOf(key));
+            } else {
+                sent.lists().put(key, values.size());
+                batched |= overCap;
+            }
+        }
+        return sent;
+    }
+
+    private List<Fragment.KeyFilter> shortestFirst() {
+        return offered.keySet().stream()
+                .sorted(Comparator.comparingInt(key -> offered.get(key).size()))
+                .toList();
+    }
+
+    private boolean prefersFilter(Fragment.KeyFilter key, boolean joinedOnWorkers) {
+        if (travel != Engine.KeyTravel.AUTO) {
+            return travel == Engine.KeyTravel.FILTER;
+        }
+        double affordableRows =
+                KeyCosts.rowsToBreakEven(scan, key, offered.get(key).size());
+        return affordableRows > 0 && (!joinedOnWorkers || rowsPassing(key) < affordableRows);
+    }
+
+    private double rowsPassing(Fragment.KeyFilter key) {
+        var sieve = new ScanSpec.Sieve(key.column(), filterOf(key).bits());
+        return matches.applyAsDouble(scan.spec().withSieves(List.of(sieve)));
+    }
+
+    private SentKeys.Filter filterOf(Fragment.KeyFilter key) {
+        return built.computeIfAbsent(key, _ -> {
+            Vector values = offered.get(key);
+            BloomFilter bits = new BloomFilter(values.size());
+            bits.addAll(values);
+            return new SentKeys.Filter(values.size(), bits);
+        });
+    }
+
+    /** A table has NULL among its keys only if NULL matches NULL, which neither a list nor a filter can say. */
     private static boolean hasNull(Vector values) {
         for (int row = 0; row < values.size(); row++) {
             if (values.isNull(row)) {

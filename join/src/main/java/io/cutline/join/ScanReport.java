@@ -5,28 +5,19 @@ import io.cutline.join.dispatch.FanOut;
 import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.Split;
-import io.cutline.join.worker.Fragment;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one scan of a query did. The query's thread writes it, and any thread may read it. */
 final class ScanReport {
-    /** The key filters that were sent, and how many keys each had. */
-    record Keys(Map<Fragment.KeyFilter, Integer> counts) {
-        long total() {
-            return counts.values().stream().mapToLong(count -> count).sum();
-        }
-    }
-
     final Flow.Scan scan;
     final Split split;
-    final Keys keys;
+    final SentKeys keys;
     private final FanOut fanOut;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Flow.Scan scan, Split split, Keys keys, FanOut fanOut) {
+    ScanReport(Flow.Scan scan, Split split, SentKeys keys, FanOut fanOut) {
         this.scan = scan;
         this.split = split;
         this.keys = keys;

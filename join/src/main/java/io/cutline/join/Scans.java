@@ -32,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
@@ -84,16 +85,24 @@ final class Scans {
     void run(Flow.Scan scan, List<Step> steps, Context context, Sink out) {
         IndexInfo index = query.indices().get(scan.index());
         IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
-        Split split = Split.of(
-                steps,
-                table ->
-                        context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytesSent);
-        ScanReport.Keys keys =
-                KeyChoice.choose(scan, context.tables(), index.settings().maxTermsCount(), mostBytesSent);
+        IntPredicate sendable =
+                table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytesSent;
+        var choice = new KeyChoice(
+                scan,
+                context.tables(),
+                query.keyTravel(),
+                spec -> estimate(scan.index(), spec).rows());
+        SentKeys keys = choice.choose(
+                Split.of(steps, sendable).joinedOnWorkers(), index.settings().maxTermsCount(), mostBytesSent);
+        Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)));
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
-            Fragment fragment =
-                    fragment(index, scan.spec(), List.copyOf(keys.counts().keySet()), split.onWorkers(), tables);
+            Fragment fragment = fragment(
+                    index,
+                    scan.spec().withSieves(keys.sieves()),
+                    List.copyOf(keys.lists().keySet()),
+                    split.onWorkers(),
+                    tables);
             FanOut fanOut = open(index, allShards(index), fragment, held);
             ScanReport report = new ScanReport(scan, split, keys, fanOut);
             reports.add(report);

@@ -46,9 +46,7 @@ class RandomPlansTest {
         long seed = SEED + cap + pageBytes;
         RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
         try (TestCluster cluster = new TestCluster(
-                folder,
-                new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes)
-                        .with(new Spill.Limits(spillAbove, 1 << 30, 0)))) {
+                folder, TestCluster.settings(pageBytes).with(new Spill.Limits(spillAbove, 1 << 30, 0)))) {
             Reference reference = load(cluster, random, cap);
             Cut cut = cluster.cut();
             for (var size : SIZES.entrySet()) {
@@ -60,7 +58,8 @@ class RandomPlansTest {
             for (int i = 0; i < PLANS; i++) {
                 Plan plan = random.plan(1 + i % 4);
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
-                check(engine, cluster.query(plan, cut), reference, "-Dseed=" + SEED + ", plan " + i);
+                var keyTravel = random.any(List.of(Engine.KeyTravel.values()));
+                check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);
             }
             cluster.awaitIdle();
         }

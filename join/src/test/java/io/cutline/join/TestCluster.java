@@ -41,7 +41,7 @@ import java.util.stream.IntStream;
 /** Four engines over real shards, two copies of each. The last node holds none, so it must ask for its counts. */
 final class TestCluster implements AutoCloseable {
     static final List<String> NODES = List.of("n0", "n1", "n2", "n3");
-    static final JoinSettings SETTINGS = new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, 8 << 20);
+    static final JoinSettings SETTINGS = settings(8 << 20);
 
     private record Place(String node, UUID index, int shard) {}
 
@@ -79,6 +79,10 @@ final class TestCluster implements AutoCloseable {
 
     Path spillFolder(String node) {
         return folder.resolve(node + "-spill");
+    }
+
+    static JoinSettings settings(long pageBytes) {
+        return new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes);
     }
 
     /** Makes an index with two shards in each of its groups. */
@@ -150,7 +154,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     Engine.Query query(Plan plan, Cut cut) {
-        return new Engine.Query(plan, List.of(), indices, cut, false);
+        return query(plan, cut, Engine.KeyTravel.AUTO);
+    }
+
+    Engine.Query query(Plan plan, Cut cut, Engine.KeyTravel keyTravel) {
+        return new Engine.Query(plan, List.of(), indices, cut, false, keyTravel);
     }
 
     Execution start(String node, Plan plan) {

@@ -81,7 +81,11 @@ public final class Planner {
                 .toList();
 
         Flow driving = leftDrives ? flow(join.left(), onLeft) : rightSide(join, residual, onRight);
-        int table = addTable(driving, (leftDrives ? join.left() : join.right()).types(), tableKeys);
+        int table = addTable(
+                driving,
+                (leftDrives ? join.left() : join.right()).types(),
+                tableKeys,
+                Math.min(left.rows(), right.rows()));
         List<Type> probeTypes = (leftDrives ? join.right() : join.left()).types();
         Step.Probe probe = new Step.Probe(table, leftDrives, join.kind(), probeTypes, probeKeys, residual);
 
@@ -145,13 +149,13 @@ public final class Planner {
 
     private Flow shared(Plan.Shared shared) {
         if (!sharedTables.containsKey(shared.id())) {
-            sharedTables.put(shared.id(), addTable(flow(shared.input(), List.of()), shared.types(), List.of()));
+            sharedTables.put(shared.id(), addTable(flow(shared.input(), List.of()), shared.types(), List.of(), 0));
         }
         return new Flow(new Flow.Replay(sharedTables.get(shared.id())));
     }
 
-    private int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys) {
-        tables.add(new Strategy.Table(flow, types, keys));
+    private int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys, double expectedRows) {
+        tables.add(new Strategy.Table(flow, types, keys, expectedRows));
         return tables.size() - 1;
     }
 }

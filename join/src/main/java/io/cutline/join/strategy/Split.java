@@ -5,8 +5,11 @@ import io.cutline.join.operator.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The steps after a scan, divided between the workers and the coordinator so that little travels. */
 public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
@@ -33,6 +36,13 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
         }
         int local = countWhile(steps, Split::isLocal);
         return new Split(steps.subList(0, local), steps.subList(local, steps.size()));
+    }
+
+    /** The tables that the workers need. */
+    public Set<Integer> joinedOnWorkers() {
+        return onWorkers.stream()
+                .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe.table()) : Stream.empty())
+                .collect(Collectors.toSet());
     }
 
     private static int countWhile(List<Step> steps, Predicate<Step> test) {

@@ -6,5 +6,6 @@ import java.util.List;
 
 /** How a plan will run. A table is filled when a flow first needs it, and is known by its position here. */
 public record Strategy(List<Table> tables, Flow answer) {
-    public record Table(Flow flow, List<Type> types, List<JoinTable.Key> keys) {}
+    /** @param expectedRows a guess, and 0 for a table that drives no join */
+    public record Table(Flow flow, List<Type> types, List<JoinTable.Key> keys, double expectedRows) {}
 }

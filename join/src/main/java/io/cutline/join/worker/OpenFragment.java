@@ -81,10 +81,9 @@ final class OpenFragment {
     /** Each key is in exactly one batch: a dropped key would lose rows, and a repeated one would double them. */
     synchronized Scanner scanner(int batch) {
         if (!scanners.containsKey(batch)) {
-            ScanSpec scan = fragment.scan();
             List<ScanSpec.Terms> lists =
                     terms.stream().map(list -> batchOf(list, batch)).toList();
-            ScanSpec spec = new ScanSpec(scan.columns(), scan.filter(), lists, scan.output());
+            ScanSpec spec = fragment.scan().withTerms(lists);
             if (scanners.size() == SCANNERS_KEPT) {
                 scanners.pollFirstEntry();
             }

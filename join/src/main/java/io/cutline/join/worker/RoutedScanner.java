@@ -35,9 +35,7 @@ final class RoutedScanner implements Scanner {
         idsByShard.forEach((shard, own) -> {
             List<ScanSpec.Terms> terms = new ArrayList<>(spec.terms());
             terms.set(list, new ScanSpec.Terms(ids.column(), Vector.of(Type.TEXT, own)));
-            byShard.put(
-                    shard,
-                    store.scanner(target.index(), new ScanSpec(spec.columns(), spec.filter(), terms, spec.output())));
+            byShard.put(shard, store.scanner(target.index(), spec.withTerms(terms)));
         });
     }
 

@@ -39,6 +39,11 @@ public final class Dictionary {
         return values[code];
     }
 
+    /** The value's hash code, without fetching the value. */
+    public int hash(int code) {
+        return hashes[code];
+    }
+
     /**
      * The codes of those of the values that are present. Each step of a look-up misses the CPU's cache, so each is taken for
      * all the values in a loop of its own, where the misses overlap.

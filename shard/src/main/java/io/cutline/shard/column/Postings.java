@@ -1,6 +1,7 @@
 package io.cutline.shard.column;
 
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * The rows of each distinct code in a column, as chains that run forwards.
@@ -35,6 +36,10 @@ public final class Postings {
         return rows;
     }
 
+    public int keyCount() {
+        return keys.size();
+    }
+
     public Dictionary dictionary() {
         return keys.dictionary();
     }
@@ -57,6 +62,21 @@ public final class Postings {
         } else {
             count = wanted.select(keys, 0, keys.size(), found);
         }
+        return chains(found, count);
+    }
+
+    /** Tests each distinct code. */
+    public Chains findPassing(LongPredicate wanted) {
+        int[] found = new int[keys.size()];
+        int count = 0;
+        for (int place = 0; place < found.length; place++) {
+            found[count] = place;
+            count += wanted.test(keys.get(place)) ? 1 : 0;
+        }
+        return chains(found, count);
+    }
+
+    private Chains chains(int[] found, int count) {
         long length = 0;
         for (int i = 0; i < count; i++) {
             length += lengths[found[i]];

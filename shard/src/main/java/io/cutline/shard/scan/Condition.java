@@ -1,7 +1,12 @@
 package io.cutline.shard.scan;
 
 /** One conjunct of a filter, on one column. It never fails, so it may be tested on any row, visible or not. */
-sealed interface Condition permits InRange, InList, IsNull, HasWords {
+sealed interface Condition permits InRange, InList, Sifted, IsNull, HasWords {
     /** Null if no row of the slice can pass. */
     RowTest bind(Slice slice);
+
+    /** Whether it admits a set of values, whose postings can therefore give its rows. */
+    default boolean isList() {
+        return this instanceof Sifted || (this instanceof InList list && !list.negated());
+    }
 }

@@ -31,6 +31,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         for (ScanSpec.Terms terms : spec.terms()) {
             conditions.add(new InList(fields.apply(terms.column()), new WantedCodes(terms.values()), false));
         }
+        spec.sieves().forEach(sieve -> conditions.add(new Sifted(fields.apply(sieve.column()), sieve.filter())));
         for (Expr conjunct : Exprs.conjuncts(spec.filter())) {
             new Recogniser(fields)
                     .condition(conjunct, false)
@@ -45,7 +46,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         List<Condition> selective = conditions.stream()
                 .filter(condition -> rank(condition) < Long.MAX_VALUE)
                 .toList();
-        return selective.size() == 1 && selective.getFirst() instanceof InList;
+        return selective.size() == 1 && selective.getFirst().isList();
     }
 
     private static long rank(Condition condition) {
@@ -53,6 +54,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
             case InRange _ -> -2;
             case HasWords _ -> -1;
             case InList list when !list.negated() -> list.values().size();
+            case Sifted _ -> Integer.MAX_VALUE;
             case InList _, IsNull _ -> Long.MAX_VALUE;
         };
     }

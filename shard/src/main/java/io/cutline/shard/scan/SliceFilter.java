@@ -34,7 +34,7 @@ final class SliceFilter {
             }
             // Blocks outside a range are skipped, so it passes most of the rest. The longest list is likely a join's
             // keys.
-            if (conditions.get(i) instanceof InList list && !list.negated()) {
+            if (conditions.get(i).isList()) {
                 leader = i;
             }
         }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -123,7 +124,9 @@ final class Queries implements QueryResult.Owner {
         Map<String, IndexInfo> indices = new HashMap<>();
         snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
         boolean cache = settings.get(Setting.CACHE).equals("on");
-        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache);
+        var keyTravel =
+                Engine.KeyTravel.valueOf(settings.get(Setting.KEY_TRAVEL).toUpperCase(Locale.ROOT));
+        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, keyTravel);
     }
 
     @Override

@@ -15,6 +15,7 @@ enum Setting {
     MIN_CUT("cutline.min_cut", "0", Syntax::cutId),
     MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
     CACHE("cutline.cache", "on", Syntax::bool),
+    KEY_TRAVEL("cutline.key_travel", "auto", Syntax.oneOf("auto", "exact", "filter")),
     LAST_CUT("cutline.last_cut", "null", null),
     VERSION("cutline.version", "PostgreSQL 15.0 (Cutline)", null),
     STATEMENT_TIMEOUT("statement_timeout", "5min", Syntax::duration),

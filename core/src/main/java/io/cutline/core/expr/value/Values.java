@@ -117,7 +117,8 @@ public final class Values {
         }
     }
 
-    private static long mix(long value) {
+    /** The hash of a value, from the long that stores it, the ordered bits of a double, or an object's hash code. */
+    public static long mix(long value) {
         long mixed = (value ^ (value >>> 32)) * 0x9E3779B97F4A7C15L;
         mixed = (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
         return mixed ^ (mixed >>> 32);

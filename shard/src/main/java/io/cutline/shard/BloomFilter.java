@@ -1,0 +1,87 @@
+package io.cutline.shard;
+
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Values;
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
+import java.nio.ByteBuffer;
+
+/**
+ * Says of a value that it is surely not in a set, or that it may be. Whoever acts on "may be" must compare the real values.
+ *
+ * <p>A value sets one bit in each half of four adjacent words, so a test misses the CPU's cache once. About one stranger in
+ * 5,000 passes, and so does text that shares its 32-bit hash with a member. Once it is filled, any thread may test it.
+ */
+public final class BloomFilter {
+    public static final Codec<BloomFilter> CODEC = new Codec<>() {
+        @Override
+        public void write(WireOut out, BloomFilter filter) {
+            ByteBuffer bytes = ByteBuffer.allocate(filter.sizeInBytes());
+            bytes.asLongBuffer().put(filter.words);
+            out.writeBytes(bytes.array());
+        }
+
+        @Override
+        public BloomFilter read(WireIn in) {
+            ByteBuffer bytes = ByteBuffer.wrap(in.readBytes());
+            long[] words = new long[bytes.remaining() / Long.BYTES];
+            bytes.asLongBuffer().get(words);
+            return new BloomFilter(words);
+        }
+    };
+
+    private static final int BITS_PER_KEY = 24;
+    private static final int BLOCK_WORDS = 4;
+    private static final int MOST_BLOCKS = 1 << 22;
+    private static final long SCRAMBLE = 0xD6E8FEB86659FD93L;
+
+    private final long[] words;
+
+    /** More keys than expected, or than the 45 million that fill its largest size, only let more strangers pass. */
+    public BloomFilter(long expectedKeys) {
+        this(
+                new long
+                        [BLOCK_WORDS
+                                * Math.clamp(expectedKeys * BITS_PER_KEY / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS)]);
+    }
+
+    private BloomFilter(long[] words) {
+        this.words = words;
+    }
+
+    public void addAll(Vector values) {
+        // Hashing first leaves a loop that does nothing but touch the filter, so that its cache misses overlap.
+        long[] hashes = new long[values.size()];
+        Values.hashInto(values, hashes);
+        for (long hash : hashes) {
+            int block = blockOf(hash);
+            for (int i = 0; i < BLOCK_WORDS; i++) {
+                words[block + i] |= bits(hash, i);
+            }
+        }
+    }
+
+    /** @param hash of a value, as {@link Values#hash} gives it */
+    public boolean mayContain(long hash) {
+        int block = blockOf(hash);
+        long missing = 0;
+        for (int i = 0; i < BLOCK_WORDS; i++) {
+            missing |= bits(hash, i) & ~words[block + i];
+        }
+        return missing == 0;
+    }
+
+    public int sizeInBytes() {
+        return Long.BYTES * words.length;
+    }
+
+    private int blockOf(long hash) {
+        return BLOCK_WORDS * (int) (((hash >>> Integer.SIZE) * (words.length / BLOCK_WORDS)) >>> Integer.SIZE);
+    }
+
+    private static long bits(long hash, int word) {
+        long choice = (hash * SCRAMBLE) >>> (24 + 10 * word);
+        return (1L << (choice & 31)) | (1L << (32 + ((choice >>> 5) & 31)));
+    }
+}

@@ -1,0 +1,117 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.BloomFilter;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.Postings;
+import io.cutline.shard.column.SharedField;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+
+/**
+ * A column's value passes a {@link BloomFilter}. The filter is tested against distinct values, whose postings give the rows:
+ * numbers in each part, and keywords once for all the node's shards.
+ */
+final class Sifted implements Condition {
+    /** Testing a dictionary's entries in order is this many times as fast as testing them as rows name them. */
+    private static final int IN_ORDER_GAIN = 4;
+
+    private final SharedField field;
+    private final BloomFilter filter;
+    private final Map<Dictionary, Keywords> keywords = new ConcurrentHashMap<>(2);
+
+    Sifted(SharedField field, BloomFilter filter) {
+        this.field = field;
+        this.filter = filter;
+    }
+
+    @Override
+    public RowTest bind(Slice slice) {
+        Codes codes = slice.codes(field);
+        return codes == null
+                ? RowTest.onText(slice, field, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
+                : new Passing(slice, codes);
+    }
+
+    /** @param tests how many codes are about to be tested */
+    private LongPredicate passing(Dictionary dictionary, int tests) {
+        return switch (field.column().type()) {
+            case TEXT -> keywords.computeIfAbsent(dictionary, Keywords::new).passing(tests);
+            case DOUBLE -> code -> filter.mayContain(Values.mix(Values.orderedBits(Coding.toDouble(code))));
+            default -> code -> filter.mayContain(Values.mix(code));
+        };
+    }
+
+    private final class Passing implements RowTest {
+        private final Slice slice;
+        private final Codes codes;
+
+        Passing(Slice slice, Codes codes) {
+            this.slice = slice;
+            this.codes = codes;
+        }
+
+        @Override
+        public int keep(int[] rows, int count) {
+            int present = RowTest.keepByNull(codes, false, rows, count);
+            LongPredicate passes = passing(codes.dictionary(), present);
+            int kept = 0;
+            for (int i = 0; i < present; i++) {
+                rows[kept] = rows[i];
+                kept += passes.test(codes.get(rows[i])) ? 1 : 0;
+            }
+            return kept;
+        }
+
+        @Override
+        public long shortcutCost() {
+            return slice.rows();
+        }
+
+        @Override
+        public Shortcut shortcut() {
+            Postings postings = slice.part().columns().get(field).postings(slice.to());
+            if (postings == null) {
+                return null;
+            }
+            Postings.Chains chains = postings.findPassing(passing(postings.dictionary(), postings.keyCount()));
+            return new Shortcut(chains.length(), into -> postings.collect(chains, slice.from(), slice.to(), into));
+        }
+    }
+
+    /** Tests keywords one by one, until so many have been asked about that it pays to test the whole dictionary. */
+    private final class Keywords {
+        private final Dictionary dictionary;
+        private long tested;
+        private long[] verdicts = {};
+
+        Keywords(Dictionary dictionary) {
+            this.dictionary = dictionary;
+        }
+
+        synchronized LongPredicate passing(int tests) {
+            tested += tests;
+            if (verdicts.length == 0 && tested * IN_ORDER_GAIN > dictionary.size()) {
+                verdicts = testAll();
+            }
+            long[] known = verdicts;
+            return code -> code >>> 6 < known.length ? (known[(int) (code >>> 6)] >>> code & 1) != 0 : test((int) code);
+        }
+
+        /** A bit for each entry, in whole words. The last few entries, and any that come later, are left to single tests. */
+        private long[] testAll() {
+            long[] bits = new long[dictionary.size() / Long.SIZE];
+            for (int code = 0; code < Long.SIZE * bits.length; code++) {
+                bits[code >>> 6] |= (test(code) ? 1L : 0) << code;
+            }
+            return bits;
+        }
+
+        private boolean test(int code) {
+            return filter.mayContain(Values.mix(dictionary.hash(code)));
+        }
+    }
+}
