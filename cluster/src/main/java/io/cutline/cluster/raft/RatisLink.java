@@ -74,7 +74,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-        Replicator replicator = new Replicator(division, leader, follower, wiring, snapshots);
+        Replicator replicator = new Replicator(division, leader, follower, wiring, snapshots, replicators);
         replicators.add(replicator);
         return replicator;
     }

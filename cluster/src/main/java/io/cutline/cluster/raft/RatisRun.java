@@ -111,7 +111,10 @@ final class RatisRun implements AutoCloseable {
     }
 
     Voters voters() {
-        RaftConfiguration configuration = division.getRaftConf();
+        return votersIn(division.getRaftConf());
+    }
+
+    static Voters votersIn(RaftConfiguration configuration) {
         return new Voters(names(configuration.getCurrentPeers()), names(configuration.getPreviousPeers()));
     }
 

@@ -5,6 +5,7 @@ import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +41,7 @@ final class Replicator extends LogAppenderBase {
     private final Wiring wiring;
     private final SnapshotSender snapshots;
     private final FollowerInfo follower;
+    private final Ration ration;
     private final String node;
     private final long term;
     private volatile long contactNanos = System.nanoTime();
@@ -52,12 +54,14 @@ final class Replicator extends LogAppenderBase {
             LeaderState leader,
             FollowerInfo follower,
             Wiring wiring,
-            SnapshotSender snapshots) {
+            SnapshotSender snapshots,
+            Collection<Replicator> siblings) {
         super(division, leader, follower);
         this.wiring = wiring;
         this.snapshots = snapshots;
         this.follower = follower;
         node = follower.getId().toString();
+        ration = new Ration(division, node, siblings);
         term = division.getInfo().getCurrentTerm();
         // A new member may be filled from the log; Ratis would otherwise wait for a snapshot to have been tried.
         follower.setAttemptedToInstallSnapshot();
@@ -98,17 +102,18 @@ final class Replicator extends LogAppenderBase {
 
     private void step() throws IOException, InterruptedException {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
-        boolean behind = next < getRaftLog().getNextIndex();
-        long waitMillis = behind ? 0 : millisUntilHeartbeat();
+        long end = ration.end();
+        long waitMillis = next < end ? 0 : millisUntilHeartbeat();
         if (waitMillis > 0) {
-            getEventAwaitForSignal().await(waitMillis, TimeUnit.MILLISECONDS);
+            boolean heldBack = next < getRaftLog().getNextIndex();
+            getEventAwaitForSignal().await(heldBack ? 1 : waitMillis, TimeUnit.MILLISECONDS);
             return;
         }
         Optional<TermIndex> previous = before(next);
         if (next >= getRaftLog().getStartIndex() && (next == 0 || previous.isPresent())) {
             // Entries go only to a follower that is known to be there, and to be at this place.
             boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
-            exchange(next, previous, ready ? read(next) : List.of());
+            exchange(next, previous, ready ? read(next, end) : List.of());
         } else {
             sendSnapshot();
         }
@@ -126,14 +131,15 @@ final class Replicator extends LogAppenderBase {
                 : Optional.ofNullable(getPrevious(index));
     }
 
-    private List<LogEntryProto> read(long from) throws IOException {
+    private List<LogEntryProto> read(long from, long end) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         try {
             int bytes = 0;
             for (LogEntryProto entry;
                     bytes < RatisProperties.BATCH_BYTES
+                            && from + entries.size() < end
                             && (entry = getRaftLog().get(from + entries.size())) != null; ) {
-                entries.add(entry);
+                entries.add(ration.withoutTimeAlone(entry));
                 bytes += entry.getSerializedSize();
             }
             return entries;

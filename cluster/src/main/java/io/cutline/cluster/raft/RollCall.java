@@ -90,10 +90,12 @@ final class RollCall {
     }
 
     private boolean shouldClaim(Voters voters, Map<String, Gate.Report> reports) {
-        List<String> trusted = voters.all().stream()
-                .filter(node -> reports.get(node).trusted())
+        // Ratis stops a copy that may not stand from voting too, so an election cannot count on it.
+        List<String> electors = voters.all().stream()
+                .filter(node ->
+                        reports.get(node).trusted() && reports.get(node).merit().eligible())
                 .toList();
-        return !voters.isQuorum(trusted)
+        return !voters.isQuorum(electors)
                 && reports.values().stream().noneMatch(Gate.Report::leading)
                 && Collections.max(reports.entrySet(), BY_MERIT).getKey().equals(transport.self());
     }

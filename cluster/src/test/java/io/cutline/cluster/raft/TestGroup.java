@@ -29,8 +29,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.awaitility.core.ConditionFactory;
 
 /** One group on real Ratis and real sockets in this JVM, with a record of what it has acknowledged. */
@@ -44,6 +47,9 @@ final class TestGroup implements AutoCloseable {
     private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
+
+    /** Sees each append before the links do, so that a test can cut one at an exact entry. */
+    volatile BiConsumer<String, List<LogEntryProto>> beforeAppendTo = (_, _) -> {};
 
     final class Node implements Transport {
         final NettyTransport network;
@@ -69,6 +75,12 @@ final class TestGroup implements AutoCloseable {
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
 
+            if (request instanceof Calls.Append append) {
+                beforeAppendTo.accept(
+                        node,
+                        Futures.unchecked(() -> AppendEntriesRequestProto.parseFrom(append.message()))
+                                .getEntriesList());
+            }
             CompletableFuture<R> reply = new CompletableFuture<>();
             if (!cutLinks.contains(List.of(self(), node))) {
                 network.call(node, rpc, request, timeout).whenComplete((value, failure) -> {

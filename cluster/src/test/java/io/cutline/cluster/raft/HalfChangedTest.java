@@ -1,0 +1,111 @@
+package io.cutline.cluster.raft;
+
+import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Faults that strike while a copy's log ends in voters that are not the group's last word. */
+@Execution(ExecutionMode.CONCURRENT)
+class HalfChangedTest {
+    private static final List<String> THREE = List.of("a", "b", "c");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aCopyRefilledAsFarAsItsTimeAloneDoesNotLeadAlone() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(3 * RatisProperties.BATCH_BYTES / Part.MAX_BYTES, Part.MAX_BYTES - 100);
+            group.start("b", "c");
+            group.leader().copy.changeMembers(THREE).join();
+            group.assertWhole();
+            group.leader("b");
+            group.stop("a");
+            group.wipe("a");
+            group.beforeAppendTo = (node, entries) -> {
+                if (node.equals("a") && !entries.isEmpty() && entries.getFirst().getIndex() > 0) {
+                    group.isolate("a");
+                }
+            };
+            group.start("a", THREE);
+            eventually().until(() -> !group.node("a").machine.entries().isEmpty());
+            group.stop("a");
+            group.start("a", THREE);
+            throughout().until(() -> group.node("a").role() == RaftCopy.Role.DOUBTFUL);
+
+            mend(group);
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void theLeaderIsLostWhileTheVoterOnItsWayOutCouldBeAhead() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            TestGroup.Node leader = group.leader("a");
+            group.beforeAppendTo = (node, entries) -> {
+                if (node.equals("b") && holdsAChange(entries)) {
+                    group.cut("b", "a");
+                    group.writeAtOnce(1);
+                }
+            };
+            leader.copy.changeMembers(List.of("a", "b"));
+            eventually().until(() -> isChanging(group, "b") && leader.role() != RaftCopy.Role.LEADER);
+            group.stop("a");
+            group.wipe("a");
+            mend(group);
+            group.start("a");
+
+            group.write(1, 0);
+            group.stop("c");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void theLeaderRestartsAfterTheVoterOnItsWayOutHasStoppedVoting() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c", "d")) {
+            group.assertWhole();
+            TestGroup.Node leader = group.leader("a");
+            group.beforeAppendTo = (node, entries) -> {
+                if (!node.equals("b") && holdsAChange(entries)) {
+                    group.cut(node, "a");
+                    group.cut(node, "b");
+                    group.cut("b", node);
+                }
+            };
+            leader.copy.changeMembers(THREE);
+            eventually().until(() -> Stream.of("b", "c", "d").allMatch(node -> isChanging(group, node)));
+            group.stop("a");
+            throughout().until(() -> group.currentLeader().isEmpty());
+            mend(group);
+            group.start("a");
+
+            group.write(1, 0);
+            group.stop("d");
+            group.assertWhole();
+        }
+    }
+
+    private static void mend(TestGroup group) {
+        group.beforeAppendTo = (_, _) -> {};
+        group.heal();
+    }
+
+    private static boolean holdsAChange(List<LogEntryProto> entries) {
+        return entries.stream().anyMatch(entry -> entry.getConfigurationEntry().getOldPeersCount() > 0);
+    }
+
+    private static boolean isChanging(TestGroup group, String node) {
+        return !((RatisCopy) group.node(node).copy).voters().previous().isEmpty();
+    }
+}
