@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.Health;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.UUID;
@@ -118,6 +119,32 @@ class FormingTest {
             cluster.startAs(3, "n1", cluster.disk(1));
             cluster.startAs(4, "n2", cluster.disk(2));
             cluster.start(0).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDiskFromWhileASecondCopyWasAwaitedDoesNotLeadAlone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 2).start(0, 1)) {
+            cluster.awaitGreen();
+            cluster.admin().drain("n1", true).join();
+            cluster.createIndex("a", 1, 1);
+            Path obstacle =
+                    Files.createFile(cluster.folder(1, cluster.groups("a").getFirst()));
+            cluster.admin().drain("n1", false).join();
+            eventually().until(() -> cluster.groups("a").getFirst().moving());
+            cluster.write("a", 20);
+            cluster.stop(0);
+            Path stillTheOnlyVoter = cluster.copyDisk(0);
+
+            Files.delete(obstacle);
+            cluster.start(0).awaitGreen();
+            cluster.write("a", 20);
+
+            cluster.crash(0);
+            cluster.restoreDisk(0, stillTheOnlyVoter);
+            cluster.start(0).awaitHealth(Health.Status.YELLOW);
             cluster.assertNothingLost("a");
         }
     }

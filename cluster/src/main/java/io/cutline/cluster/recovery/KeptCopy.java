@@ -177,8 +177,12 @@ final class KeptCopy {
             }
             copy.throwIfFailed();
             copy.sampleCommitIndex();
-            // Before the steward adds a voter, the disk must stop saying that there is none.
-            folder.set(Mark.ALONE, group.hosts().equals(List.of(context.self())));
+            // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
+            List<String> self = List.of(context.self());
+            folder.set(
+                    Mark.ALONE,
+                    group.members().equals(self)
+                            && copy.raft().status().members().equals(self));
             if (!damaged && copy.isVoter(context.self())) {
                 markWhole();
                 folder.deleteAside();

@@ -100,6 +100,10 @@ final class Steward {
                 .distinct()
                 .toList());
         orders.await(lastChange, group);
+        if (!newcomers.isEmpty()) {
+            // Before the move settles, this copy's folder must stop saying that it is alone.
+            return;
+        }
         if (!group.target().contains(context.self())) {
             stepDown(group);
             return;
