@@ -89,8 +89,9 @@ final class GroupFiles implements AutoCloseable {
     /** Commits every shard, then records that the log up to {@code reached} is no longer needed. */
     void save(Checkpoint reached, Runnable betweenShards) throws IOException {
         for (int i = 0; i < shards.size(); i++) {
+            // Even writes that all failed have moved the shard's clock, by which tombstones expire.
+            whileOpen(shards.get(i)::commit);
             if (reached.seqNos()[i] != checkpoint.seqNos()[i]) {
-                whileOpen(shards.get(i)::commit);
                 betweenShards.run();
             }
         }
@@ -133,14 +134,12 @@ final class GroupFiles implements AutoCloseable {
             CheckedFile.write(scratch, Checkpoint.class, checkpoint);
             pinned.files().put(CHECKPOINT, scratch);
             for (int i = 0; i < shards.size(); i++) {
-                if (checkpoint.seqNos()[i] >= 0) {
-                    pinned.commits().add(shards.get(i).pinCommit());
-                    for (String file : pinned.commits().getLast().names()) {
-                        pinned.files()
-                                .put(
-                                        nameOf(i) + "/" + file,
-                                        folder.resolve(nameOf(i)).resolve(file));
-                    }
+                pinned.commits().add(shards.get(i).pinCommit());
+                for (String file : pinned.commits().getLast().names()) {
+                    pinned.files()
+                            .put(
+                                    nameOf(i) + "/" + file,
+                                    folder.resolve(nameOf(i)).resolve(file));
                 }
             }
             return pinned;

@@ -6,7 +6,9 @@ import io.cutline.cluster.data.GroupCalls.Request;
 import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.RecentOutcomes.Recall;
 import io.cutline.cluster.raft.LeaderLog;
+import io.cutline.cluster.raft.NotAppended;
 import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
@@ -14,11 +16,11 @@ import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Answers writes and real-time reads while a copy leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
@@ -28,8 +30,8 @@ final class GroupLeader {
     private final WriteAdmission admission;
     private final InstantSource wallClock;
 
-    /** Entries of {@code submittedTerm} that may be in the log and are not applied yet. A failed submit stays, as it may be. */
-    private final Map<UUID, CompletableFuture<Outcome>> submitted = new HashMap<>();
+    /** Entries of {@code submittedTerm} that may be in the log and are not applied yet. One whose fate is unknown stays. */
+    private final Map<UUID, CompletableFuture<Outcome>> submitted = new ConcurrentHashMap<>();
 
     private long submittedTerm;
 
@@ -97,8 +99,9 @@ final class GroupLeader {
             submittedTerm = request.term();
             submitted.clear();
         }
-        if (submitted.containsKey(apply.id())) {
-            return submitted.get(apply.id()).thenCompose(this::acknowledge);
+        CompletableFuture<Outcome> underWay = submitted.get(apply.id());
+        if (underWay != null) {
+            return underWay.thenCompose(this::acknowledge);
         }
         return switch (machine.recent().recall(apply.id(), request.afterIndex())) {
             // A later leader's write is for that leader to reveal.
@@ -123,14 +126,14 @@ final class GroupLeader {
         CompletableFuture<Outcome> outcome = raft.submit(term, entry).thenApply(Outcome.class::cast);
         UUID id = apply.id();
         submitted.put(id, outcome);
-        outcome.whenComplete((_, _) -> admission.release(bytes));
-        // Off Raft's thread, which must not wait for this object while a submit holds it.
-        outcome.thenCompose(applied -> timeline.reveal(applied.note())).thenRun(() -> forget(id));
+        outcome.whenComplete((_, failure) -> {
+            admission.release(bytes);
+            // Either the recent outcomes answer for it now, or it may be submitted again.
+            if (failure == null || CutlineException.of(failure) instanceof NotAppended) {
+                submitted.remove(id, outcome);
+            }
+        });
         return outcome.thenCompose(this::acknowledge);
-    }
-
-    private synchronized void forget(UUID id) {
-        submitted.remove(id);
     }
 
     private CompletableFuture<Reply> acknowledge(Outcome outcome) {

@@ -1,0 +1,152 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.raft.LeaderLog;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.raft.NotAppended;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.wire.Codec;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.store.LuceneShardStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group's machine and leader on real shards, with the test in the place of Raft. */
+class GroupCopyTest {
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
+    private static final Mapping NUMBERED = new Mapping(List.of(new Mapping.Field("n", FieldType.LONG)));
+
+    private final LuceneShardStore store = new LuceneShardStore(System::nanoTime);
+    private final ThreadScheduler scheduler = new ThreadScheduler("holds");
+    private final Timeline timeline = new Timeline(scheduler);
+    private GroupMachine machine;
+    private long index;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void open() throws IOException {
+        machine = new GroupMachine(
+                folder,
+                GROUP,
+                (path, shard) -> store.open(path, new ShardStore.Settings(new UUID(0, 2), shard, 100), _ -> {}),
+                timeline);
+    }
+
+    @AfterEach
+    void close() {
+        machine.close();
+        store.close();
+        scheduler.close();
+    }
+
+    @Test
+    void aWriteIsParsedByTheLogsMappingWhateverItsSenderKnew() throws IOException {
+        Write wrongType = put("{\"n\": \"text\"}");
+        assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Applied.class);
+        assertThat(apply(0, NUMBERED, wrongType)).isInstanceOf(WriteResult.Failed.class);
+        assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
+        checkpointAndRestart();
+        assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
+    }
+
+    /** Otherwise this copy would number the document's next version differently from a copy that never restarted. */
+    @Test
+    void aTombstoneThatExpiredUnderFailedWritesStaysExpiredAfterARestart() throws IOException {
+        Write delete = new Write.Delete("id", Optional.empty());
+        apply(0, Mapping.EMPTY, put("{}"));
+        apply(0, Mapping.EMPTY, delete);
+        machine.checkpoint(() -> {});
+        for (int second = 0; second < 900; second += 10) {
+            apply(1000L * second, Mapping.EMPTY, delete);
+        }
+        assertThat(machine.files().shard(0).get("id")).isInstanceOf(Lookup.Missing.class);
+        checkpointAndRestart();
+        assertThat(machine.files().shard(0).get("id")).isInstanceOf(Lookup.Missing.class);
+    }
+
+    @Test
+    void aWriteTurnedAwayByAHandOverThatFailsIsTakenWhenItComesAgain() throws IOException {
+        GroupLeader leader = new GroupLeader(
+                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), InstantSource.system());
+        GroupCalls.Request request = new GroupCalls.Request(
+                GROUP.id(),
+                1,
+                -1,
+                new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, onShard(put("{}"))));
+        assertThat(leader.answer(request)).isCompletedExceptionally();
+        assertThat(leader.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+        assertThat(leader.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+        assertThat(machine.files().seqNos()).containsExactly(0);
+    }
+
+    private final class RefusingOnce implements LeaderLog {
+        private boolean refused;
+
+        @Override
+        public RaftCopy.Status status() {
+            return new RaftCopy.Status(RaftCopy.Role.LEADER, 1, Optional.empty(), GROUP.members(), -1, -1);
+        }
+
+        @Override
+        public CompletableFuture<Object> submit(long term, byte[] entry) {
+            if (!refused) {
+                refused = true;
+                return CompletableFuture.failedFuture(new NotAppended(ErrorCode.UNAVAILABLE, "handing over"));
+            }
+            try {
+                return CompletableFuture.completedFuture(machine.apply(new Machine.Position(term, index++), entry));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public CompletableFuture<Boolean> confirmLeadership(long term) {
+            throw new AssertionError("a write asks nobody");
+        }
+    }
+
+    private void checkpointAndRestart() throws IOException {
+        machine.checkpoint(() -> {});
+        machine.close();
+        open();
+    }
+
+    private WriteResult apply(long timeMillis, Mapping known, Write write) throws IOException {
+        Entry entry = new Entry(UUID.randomUUID(), timeMillis, Optional.of(known), onShard(write));
+        return machine.apply(
+                        new Machine.Position(1, index++), Codec.of(Entry.class).encode(entry))
+                .results()
+                .getFirst();
+    }
+
+    private static List<Entry.ShardWrites> onShard(Write write) {
+        return List.of(new Entry.ShardWrites(0, List.of(write)));
+    }
+
+    private static Write put(String source) {
+        return new Write.Index("id", source.getBytes(StandardCharsets.UTF_8), Optional.empty());
+    }
+}
