@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Assembles and publishes cuts for one term of the metadata's leader. Runs only on the scheduler's thread.
@@ -50,6 +52,9 @@ final class Assembler {
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
+    /** A node may come to lead the metadata before its own catalog has caught up with it. */
+    private CompletableFuture<ClusterState> catalogCaughtUp;
+
     private long publishedInstant;
     private long ticks;
     private boolean posting;
@@ -61,6 +66,7 @@ final class Assembler {
         this.catalog = catalog;
         this.bulletin = bulletin;
         this.ledger = Ledger.read(bulletin.current());
+        this.catalogCaughtUp = catalog.sync();
         this.publishedInstant = scheduler.nanoTime();
     }
 
@@ -161,7 +167,7 @@ final class Assembler {
                 .forEach(index -> answers.put(index.uuid(), round.numbers(index)));
         Cut cut = ledger.next(answers);
         // Even a post that fails may take effect, so its id and numbers are spent.
-        ledger = ledger.with(cut, state);
+        ledger = pruned(ledger.with(cut));
         publishedInstant = round.instant();
         posting = true;
         bulletin.post(term, ledger.toBytes())
@@ -173,6 +179,13 @@ final class Assembler {
                             }
                         },
                         scheduler);
+    }
+
+    private Ledger pruned(Ledger full) {
+        if (catalogCaughtUp.isCompletedExceptionally()) {
+            catalogCaughtUp = catalog.sync();
+        }
+        return catalogCaughtUp.state() == Future.State.SUCCESS ? full.prunedTo(catalog.state()) : full;
     }
 
     private void spread(Cut cut, long instant) {

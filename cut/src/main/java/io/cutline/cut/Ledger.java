@@ -6,8 +6,8 @@ import io.cutline.core.wire.Codec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * What the metadata log holds of the cuts published so far, so that the next assembler goes on from them.
@@ -43,13 +43,21 @@ record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
         return new Cut(lastId + 1, raised);
     }
 
-    /** This ledger with one more cut, and without the indices that are gone. */
-    Ledger with(Cut cut, ClusterState state) {
-        Map<UUID, Cut.Numbers> kept = new LinkedHashMap<>();
-        for (IndexInfo index : state.indices().values()) {
-            Optional.ofNullable(cut.indices().getOrDefault(index.uuid(), highest.get(index.uuid())))
-                    .ifPresent(numbers -> kept.put(index.uuid(), numbers));
-        }
-        return new Ledger(cut.id(), kept);
+    /** This ledger with one more cut. Nodes that lag may still answer under an index's earlier epoch. */
+    Ledger with(Cut cut) {
+        Map<UUID, Cut.Numbers> merged = new LinkedHashMap<>(highest);
+        cut.indices()
+                .forEach((index, numbers) ->
+                        merged.merge(index, numbers, (old, _) -> old.epoch() > numbers.epoch() ? old : numbers));
+        return new Ledger(cut.id(), merged);
+    }
+
+    /** Without the indices that are gone. The state must be at least as new as any that an earlier assembler saw. */
+    Ledger prunedTo(ClusterState state) {
+        Map<UUID, Cut.Numbers> kept = new LinkedHashMap<>(highest);
+        kept.keySet()
+                .retainAll(
+                        state.indices().values().stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
+        return new Ledger(lastId, kept);
     }
 }

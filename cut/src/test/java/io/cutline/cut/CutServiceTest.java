@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,23 @@ class CutServiceTest {
             assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).cut().indices())
                     .hasSize(2);
         }
+    }
+
+    @Test
+    void aNewAssemblerForgetsAnIndexOnlyOnceItKnowsThatItIsGone() {
+        UUID b = world.state.requireIndex("b").uuid();
+        world.laggingStates.put("n1", world.state.withoutIndex("b"));
+        world.metadata.elect("n1", "n0");
+        world.sim.run(Duration.ofSeconds(2));
+        assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).cut().indices())
+                .doesNotContainKey(b);
+        assertThat(Ledger.read(world.metadata.committed().getLast()).highest()).containsKey(b);
+
+        world.laggingStates.clear();
+        world.sim.run(Duration.ofSeconds(1));
+        world.laggingStates.put("n1", world.state.withoutIndex("b"));
+        world.sim.run(Duration.ofSeconds(1));
+        assertThat(Ledger.read(world.metadata.committed().getLast()).highest()).doesNotContainKey(b);
     }
 
     @ParameterizedTest

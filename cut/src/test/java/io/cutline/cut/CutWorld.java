@@ -11,6 +11,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
@@ -58,6 +59,9 @@ final class CutWorld {
     final List<Group> groups = new ArrayList<>();
     final ModelLog<byte[]> metadata;
     final ClusterState state;
+
+    /** By node, a state that it shows in place of the true one. */
+    final Map<String, ClusterState> laggingStates = new HashMap<>();
 
     private final Bug bug;
     private final Map<String, CutService> services = new HashMap<>();
@@ -118,7 +122,7 @@ final class CutWorld {
         CutService service = new CutService(
                 node,
                 node,
-                new FixedCatalog(state),
+                catalog(name),
                 bulletin(metadata.open(node, _ -> {})),
                 timelines(local),
                 (_, _, _) -> Optional.empty(),
@@ -178,11 +182,20 @@ final class CutWorld {
         };
     }
 
-    private record FixedCatalog(ClusterState state) implements Catalog {
-        @Override
-        public CompletableFuture<ClusterState> sync() {
-            return CompletableFuture.completedFuture(state);
-        }
+    private Catalog catalog(String node) {
+        return new Catalog() {
+            @Override
+            public ClusterState state() {
+                return laggingStates.getOrDefault(node, state);
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> sync() {
+                return laggingStates.containsKey(node)
+                        ? CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no leader answers"))
+                        : CompletableFuture.completedFuture(state);
+            }
+        };
     }
 
     /** Sends one write to every copy that believes that it leads. Only the true leader can commit it. */
