@@ -28,6 +28,8 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a shard keeps, for how long, and what it does about damage. */
@@ -150,6 +152,26 @@ class ShardLifeTest {
         one.apply(List.of(new Write.Create("a", source)));
         one.settle(1);
         assertThat(((Lookup.Found) one.shard.get("a")).source()).isEqualTo(source);
+    }
+
+    /** A process gets 65,530 memory maps by default, and a node may hold thousands of shards. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aShardThatIsFlushedOftenTakesFewMemoryMaps() throws IOException {
+        Path mapped = folder.resolve("mapped");
+        ManualBackground background = new ManualBackground();
+        try (LuceneShardStore store =
+                new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map)) {
+            Shard shard = OneShard.open(store, mapped);
+            for (int i = 0; i < 60; i++) {
+                shard.apply(new Shard.Stamp(i, 1, 0), OneShard.MAPPING, List.of(OneShard.document("d" + i, i)));
+                shard.commit();
+                background.runAll();
+            }
+            assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+                    .filteredOn(map -> map.contains(mapped.toString()))
+                    .hasSizeBetween(1, 10);
+        }
     }
 
     @Test
