@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -121,6 +122,24 @@ final class Applier extends BaseStateMachine {
         super.notifyTermIndexUpdated(term, index);
         if (!halted) {
             appliedIndex = Math.max(appliedIndex, index);
+        }
+    }
+
+    @Override
+    public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+        if (halted) {
+            return;
+        }
+        try {
+            wiring.folder()
+                    .writeConfiguration(LogEntryProto.newBuilder()
+                            .setTerm(term)
+                            .setIndex(index)
+                            .setConfigurationEntry(voters)
+                            .build());
+        } catch (IOException e) {
+            halted = true;
+            wiring.fail().accept(e);
         }
     }
 

@@ -5,7 +5,6 @@ import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -20,7 +19,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +30,7 @@ final class LogFolder {
     private final Path current;
     private final Path voteFile;
     private final Path configurationFile;
+    private final Path votersFile;
     private String[] syncedNames = {};
 
     LogFolder(Path root, UUID group) {
@@ -39,6 +38,7 @@ final class LogFolder {
         current = root.resolve(group.toString()).resolve("current");
         voteFile = current.resolve("raft-meta");
         configurationFile = current.resolve("raft-meta.conf");
+        votersFile = root.resolve("voters");
     }
 
     Path root() {
@@ -72,7 +72,7 @@ final class LogFolder {
         if (!Files.exists(voteFile)) {
             format(durable);
         }
-        configuration();
+        restoreConfiguration();
         List<Machine.Position> entries = readLog();
         if (!entries.isEmpty() && entries.getFirst().index() > durable.index() + 1) {
             throw corrupt("the log begins at " + entries.getFirst() + ", but the state ends at " + durable, null);
@@ -162,21 +162,23 @@ final class LogFolder {
 
     /** The last applied entry that names the voters. */
     Optional<LogEntryProto> configuration() throws IOException {
-        try {
-            LogEntryProto entry = LogEntryProto.parseFrom(Files.readAllBytes(configurationFile));
-            if (entry.getConfigurationEntry().getPeersCount() == 0) {
-                throw corrupt(configurationFile + " names no voters", null);
-            }
-            return Optional.of(entry);
-        } catch (NoSuchFileException e) {
-            return Optional.empty();
-        } catch (InvalidProtocolBufferException e) {
-            throw corrupt(configurationFile + " is damaged", e);
-        }
+        Optional<byte[]> bytes = CheckedFile.read(votersFile, byte[].class);
+        return bytes.isEmpty() ? Optional.empty() : Optional.of(LogEntryProto.parseFrom(bytes.get()));
     }
 
+    /** To a file of our own, so this may be called while Ratis runs. */
     void writeConfiguration(LogEntryProto entry) throws IOException {
-        CheckedFile.replace(configurationFile, entry.toByteArray());
+        CheckedFile.write(votersFile, byte[].class, entry.toByteArray());
+    }
+
+    /** Ratis's own file has no checksum, and Ratis only logs a failure to write it, so it is made afresh from ours. */
+    private void restoreConfiguration() throws IOException {
+        Optional<LogEntryProto> known = configuration();
+        if (known.isPresent()) {
+            CheckedFile.replace(configurationFile, known.get().toByteArray());
+        } else {
+            Files.deleteIfExists(configurationFile);
+        }
     }
 
     private CorruptCopyException corrupt(String what, Throwable cause) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.cluster.raft.RaftCopy.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -99,6 +100,22 @@ class DamageTest {
             Files.write(
                     group.log("b").segments().getLast().file(), new byte[] {100, 1, 2, 3}, StandardOpenOption.APPEND);
             group.start("a", "b", "c");
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aChangedNameInRatissFileOfVotersIsNotBelieved() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.writeAndTruncate();
+            group.stop("c");
+            Path voters = group.log("c").segments().getFirst().file().resolveSibling("raft-meta.conf");
+            Files.writeString(
+                    voters,
+                    Files.readString(voters, StandardCharsets.ISO_8859_1).replace('b', 'x'),
+                    StandardCharsets.ISO_8859_1);
+            group.start("c");
+            assertThat(group.node("c").copy.status().members()).containsExactly("a", "b", "c");
             group.assertWhole();
         }
     }
