@@ -149,7 +149,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 GroupCopy copy = copies.get(group.id());
                 boolean placedHere =
                         group.members().contains(self) || group.target().contains(self);
-                return copy != null && placedHere && copy.isReadable()
+                return copy != null && placedHere && copy.isReadable() && !copy.wasLeftBehindBy(group, self)
                         ? Optional.of(copy.shard(shard))
                         : Optional.empty();
             }
@@ -160,7 +160,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     @Override
     public CompletableFuture<Optional<long[]>> committedAt(UUID group, long early, long late) {
         GroupCopy copy = copies.get(group);
-        return copy == null ? CompletableFuture.completedFuture(Optional.empty()) : copy.committedAt(early, late);
+        boolean speaks = copy != null
+                && catalog.state()
+                        .dataGroups()
+                        .noneMatch(now -> now.id().equals(group) && copy.wasLeftBehindBy(now, self));
+        return speaks ? copy.committedAt(early, late) : CompletableFuture.completedFuture(Optional.empty());
     }
 
     private GroupCalls.Leading leading(UUID group) {

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.shard.Shard;
 import java.io.IOException;
@@ -75,6 +76,12 @@ public final class GroupCopy implements Replica {
 
     CompletableFuture<Optional<long[]>> committedAt(long early, long late) {
         return timeline.committedAt(raft, early, late);
+    }
+
+    /** Whether the group has gone on without this copy since it was opened. Its numbers then belong to an earlier epoch. */
+    boolean wasLeftBehindBy(GroupInfo now, String self) {
+        return now.rescue().number() > machine.group().rescue().number()
+                && !now.rescue().survivors().contains(self);
     }
 
     boolean isReadable() {

@@ -84,6 +84,11 @@ final class GroupMachine implements Machine, AutoCloseable {
         return timeline.newest();
     }
 
+    /** As it was when this copy was opened. */
+    GroupInfo group() {
+        return group;
+    }
+
     GroupFiles files() {
         return files;
     }

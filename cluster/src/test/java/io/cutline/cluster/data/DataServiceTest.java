@@ -1,0 +1,85 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.RaftSettings;
+import io.cutline.cluster.raft.RatisHost;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.shard.store.LuceneShardStore;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an open copy may still say once an operator has accepted a loss, in the moment before it is closed. */
+class DataServiceTest {
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
+    private static final IndexInfo INDEX =
+            new IndexInfo("i", new UUID(0, 2), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(GROUP));
+
+    private final AtomicReference<ClusterState> state = new AtomicReference<>(ClusterState.EMPTY.withIndex(INDEX));
+    private final Catalog catalog = new Catalog() {
+        @Override
+        public ClusterState state() {
+            return state.get();
+        }
+
+        @Override
+        public CompletableFuture<ClusterState> sync() {
+            return CompletableFuture.completedFuture(state());
+        }
+    };
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void onlyASurvivorSpeaksForTheNextEpochAndNobodyForTheLast() throws IOException {
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                ThreadScheduler scheduler = new ThreadScheduler("raft");
+                RatisHost raft = new RatisHost(transport, scheduler, RaftSettings.DEFAULT);
+                LuceneShardStore store = new LuceneShardStore(System::nanoTime);
+                DataService data = new DataService(transport, catalog, raft, store, folder, InstantSource.system());
+                GroupCopy _ = data.open(INDEX, GROUP, folder.resolve("copy"), _ -> {})) {
+            await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));
+            assertThat(data.shard(INDEX.uuid(), 0, 0)).isPresent();
+            assertThat(data.shard(new UUID(0, 3), 0, 0)).isEmpty();
+
+            goOnWith(GROUP.rescuedOn(List.of("n0")));
+            assertThat(data.shard(INDEX.uuid(), 0, 0)).isEmpty();
+            assertThat(data.shard(INDEX.uuid(), 1, 0)).isPresent();
+            assertThat(vouches(data)).isTrue();
+
+            // This node was out of reach, and is already wanted for a new copy.
+            goOnWith(GROUP.rescuedOn(List.of("n1")).movingTo(List.of("n1", "n0")));
+            assertThat(vouches(data)).isFalse();
+            assertThat(data.shard(INDEX.uuid(), 1, 0)).isEmpty();
+        }
+    }
+
+    private void goOnWith(GroupInfo group) {
+        state.set(ClusterState.EMPTY.withIndex(INDEX.inNextEpoch().withGroups(List.of(group))));
+    }
+
+    private static boolean vouches(DataService data) {
+        long now = System.nanoTime();
+        return data.committedAt(GROUP.id(), now, now - 1).join().isPresent();
+    }
+}
