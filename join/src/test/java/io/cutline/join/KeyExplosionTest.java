@@ -15,6 +15,8 @@ import io.cutline.core.expr.value.Values;
 import io.cutline.join.Engine.KeyTravel;
 import io.cutline.join.plan.Plan;
 import io.cutline.join.plan.Plan.Join.Kind;
+import io.cutline.join.worker.Packed;
+import io.cutline.join.worker.ScanRequest;
 import io.cutline.shard.BloomFilter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,6 +25,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -169,6 +173,54 @@ class KeyExplosionTest {
                         List.of(List.of(count - matches, count * (count - 1L) / 2 - matchedSum)));
             }
         }
+    }
+
+    @Test
+    void thePlannerSendsAFilterOnlyForManyKeysThatMatchFewRows() throws IOException {
+        int many = 12_000;
+        // The first few keys are hot: they have nearly all the facts.
+        start(
+                REAL_CAP,
+                8 << 20,
+                IntStream.range(0, many + 10).mapToObj(KeyExplosionTest::row).toList(),
+                IntStream.range(0, 120_000)
+                        .mapToObj(i -> row(i % 100 == 0 ? i : many + i % 10))
+                        .toList());
+        Plan facts = scan("facts", Integer.MAX_VALUE);
+        Plan fewKeys = total(join(Kind.INNER, scan("keys", 100), facts, KeyType.STRING));
+        Plan fewRows = total(join(Kind.INNER, scan("keys", many), facts, KeyType.STRING));
+        Plan manyRows = join(Kind.INNER, scan("keys", many + 10), facts, KeyType.STRING);
+
+        assertThat(run(fewKeys, KeyTravel.AUTO).analysis()).contains("keys=100 in exact batches=1");
+        assertThat(run(fewRows, KeyTravel.AUTO).analysis()).contains("keys=12,000 in a filter");
+        assertThat(run(total(manyRows), KeyTravel.AUTO).analysis()).contains("keys=12,010 in exact batches=1");
+        // These rows come back whichever way the keys go.
+        assertThat(run(manyRows, KeyTravel.AUTO).analysis()).contains("keys=12,010 in a filter");
+        assertThat(String.join("\n", cluster.engine("n0").explain(cluster.query(fewRows, cluster.cut()))))
+                .containsPattern("if over [\\d,]+ rows match, and otherwise in a filter");
+    }
+
+    @Test
+    void aLargeKeySetReachesEachNodeOnceHoweverManyPagesFollow() throws IOException {
+        List<List<Object>> rows = IntStream.range(0, 3000)
+                .mapToObj(number -> Arrays.<Object>asList("k".repeat(600) + number, null, null, null, (long) number))
+                .toList();
+        start(SMALL_CAP * 10, 100_000, rows.subList(0, 1000), rows);
+        List<String> receivers = new CopyOnWriteArrayList<>();
+        cluster.network.watchRequests((node, request) -> {
+            if (request instanceof ScanRequest scan
+                    && scan.fragment().filter(Packed::isLarge).isPresent()) {
+                receivers.add(node);
+            }
+        });
+        Plan plan = join(Kind.INNER, scan("keys", 1000), scan("facts", Integer.MAX_VALUE), KeyType.STRING);
+        Outcome outcome = run(plan, KeyTravel.EXACT);
+
+        assertThat(outcome.rows()).hasSize(1000);
+        // A worker that loses a race with a hedge drops the keys, and may be sent them again.
+        assertThat((long) receivers.size())
+                .as("%s%n%s", receivers, outcome.analysis())
+                .isBetween(1L, Set.copyOf(receivers).size() + outcome.stats().hedges());
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 
 /** A transport within one JVM. Messages are really encoded, and a test can kill a node or lose its replies. */
@@ -16,6 +17,12 @@ final class TestNetwork {
     private final Map<String, Map<String, Transport.Handler<?, ?>>> handlers = new ConcurrentHashMap<>();
     private final Set<String> dead = ConcurrentHashMap.newKeySet();
     private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
+    private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
+
+    /** The test is shown each request, with the node that it goes to. */
+    void watchRequests(BiConsumer<String, Object> test) {
+        watcher = test;
+    }
 
     void kill(String node) {
         dead.add(node);
@@ -50,6 +57,7 @@ final class TestNetwork {
 
     @SuppressWarnings("unchecked")
     private <Q, R> CompletableFuture<R> deliver(String from, String to, Rpc<Q, R> rpc, Q request) {
+        watcher.accept(to, request);
         boolean local = from.equals(to);
         var handler = (Transport.Handler<Q, R>) handlers.get(to).get(rpc.name());
         CompletableFuture<R> handled = handler.handle(from, local ? request : copy(rpc.request(), request));

@@ -65,11 +65,13 @@ public final class BloomFilter {
     /** @param hash of a value, as {@link Values#hash} gives it */
     public boolean mayContain(long hash) {
         int block = blockOf(hash);
-        long missing = 0;
+        // Nine strangers in ten fail at the first word.
         for (int i = 0; i < BLOCK_WORDS; i++) {
-            missing |= bits(hash, i) & ~words[block + i];
+            if ((bits(hash, i) & ~words[block + i]) != 0) {
+                return false;
+            }
         }
-        return missing == 0;
+        return true;
     }
 
     public int sizeInBytes() {

@@ -72,6 +72,11 @@ public final class VectorBuilder {
     }
 
     public void addAll(Vector source) {
+        if (source instanceof ObjectVector(var _, Object[] values) && values.length <= capacity - size) {
+            System.arraycopy(values, 0, objects, size, values.length);
+            size += values.length;
+            return;
+        }
         for (int row = 0; row < source.size(); row++) {
             addFrom(source, row);
         }

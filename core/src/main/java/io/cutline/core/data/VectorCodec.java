@@ -6,19 +6,23 @@ import io.cutline.core.wire.WireOut;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
-/** A vector on the wire: its type and size, its null flags if it has any, then the values that are not NULL. */
+/** A vector on the wire: its type and size, its null flags if it has any, then the values that are not NULL. Text has its own form. */
 final class VectorCodec implements Codec<Vector> {
     private static final Type[] TYPES = Type.values();
 
     @Override
     public void write(WireOut out, Vector vector) {
         int size = vector.size();
+        out.writeCount(vector.type().ordinal());
+        out.writeCount(size);
+        if (vector instanceof ObjectVector(Type type, Object[] values) && type == Type.TEXT) {
+            TextCodec.write(out, values);
+            return;
+        }
         boolean anyNull = false;
         for (int row = 0; row < size && !anyNull; row++) {
             anyNull = vector.isNull(row);
         }
-        out.writeCount(vector.type().ordinal());
-        out.writeCount(size);
         out.writeBoolean(anyNull);
         for (int row = 0; row < size; row++) {
             if (anyNull) {
@@ -40,7 +44,6 @@ final class VectorCodec implements Codec<Vector> {
 
     private static void writeObject(WireOut out, Object value) {
         switch (value) {
-            case String text -> out.writeString(text);
             case BigDecimal number -> {
                 out.writeLong(number.scale());
                 out.writeBytes(number.unscaledValue().toByteArray());
@@ -53,6 +56,9 @@ final class VectorCodec implements Codec<Vector> {
     public Vector read(WireIn in) {
         Type type = TYPES[in.readCount()];
         int size = in.readLength();
+        if (type == Type.TEXT) {
+            return new ObjectVector(type, TextCodec.read(in, size));
+        }
         boolean anyNull = in.readBoolean();
         VectorBuilder builder = new VectorBuilder(type, size);
         for (int row = 0; row < size; row++) {
@@ -61,7 +67,6 @@ final class VectorCodec implements Codec<Vector> {
                 continue;
             }
             switch (type) {
-                case TEXT -> builder.add(in.readString());
                 case DOUBLE -> builder.addDouble(in.readDouble());
                 case INTERVAL -> builder.add(Codec.of(Interval.class).read(in));
                 case NUMERIC -> {

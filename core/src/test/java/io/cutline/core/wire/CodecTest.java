@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -51,6 +52,18 @@ class CodecTest {
         Codec<Batch> codec = Codec.of(Batch.class);
         Batch copy = codec.decode(codec.encode(batch));
         assertThat(List.of(copy.row(0), copy.row(1))).isEqualTo(List.of(batch.row(0), batch.row(1)));
+    }
+
+    @Test
+    void repeatedTextIsSentOnceAndTextThatOnlyHashesAlikeIsKeptApart() {
+        List<String> words = Arrays.asList("Aa", "BB", "BB", null, "", "a long word that often repeats");
+        List<String> values = IntStream.range(0, 3000)
+                .mapToObj(row -> words.get(row % words.size()))
+                .toList();
+        byte[] bytes = Vector.CODEC.encode(Vector.of(Type.TEXT, values));
+        Vector copy = Vector.CODEC.decode(bytes);
+        assertThat(IntStream.range(0, copy.size()).mapToObj(copy::get).toList()).isEqualTo(values);
+        assertThat(bytes.length).isLessThan(3 * values.size());
     }
 
     @Test

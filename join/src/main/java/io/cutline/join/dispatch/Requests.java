@@ -42,6 +42,10 @@ final class Requests {
         Attempt attempt =
                 new Attempt(node, parts, request, nowNanos, dispatcher.transport.call(node, rpc, request, timeout));
         dispatcher.peers.get(node).requestOpened();
+        // A worker keeps a large fragment to the end, so that more parts can follow it there without a second copy.
+        if (job.fragment().isLarge()) {
+            keptBy(node);
+        }
         return attempt;
     }
 
@@ -59,9 +63,13 @@ final class Requests {
         // A cursor may now lie inside a shard, and only an ordered scan can start there.
         ordered |= page.overflowed();
         if (!page.remaining().isEmpty()) {
-            keepers.add(node);
-            possibleKeepers.add(node);
+            keptBy(node);
         }
+    }
+
+    private void keptBy(String node) {
+        keepers.add(node);
+        possibleKeepers.add(node);
     }
 
     void forgottenBy(String node) {

@@ -26,7 +26,7 @@ public final class JoinTable implements Table {
 
         @Override
         public JoinTable read(WireIn in) {
-            return new JoinTable(chains.read(in), null);
+            return new JoinTable(chains.read(in));
         }
     };
 
@@ -40,10 +40,16 @@ public final class JoinTable implements Table {
     public record Key(int column, boolean nullsMatch) {}
 
     private final Chains chains;
+    private final long bytes;
     private KeyIndex index;
 
-    private JoinTable(Chains chains, KeyIndex index) {
+    private JoinTable(Chains chains) {
+        this(chains, sizeInBytes(chains.rows()), null);
+    }
+
+    private JoinTable(Chains chains, long bytes, KeyIndex index) {
         this.chains = chains;
+        this.bytes = bytes;
         this.index = index;
     }
 
@@ -51,7 +57,8 @@ public final class JoinTable implements Table {
     public static JoinTable of(Batch rows, List<Key> keys, Context context) {
         List<Integer> keyColumns = keys.stream().map(Key::column).toList();
         Batch keyRows = Batches.columns(rows, keyColumns);
-        context.memory().set(sizeInBytes(rows));
+        long bytes = sizeInBytes(rows);
+        context.memory().set(bytes);
         KeyIndex index = new KeyIndex(Batches.types(keyRows), rows.rows());
         int[] first = new int[rows.rows()];
         int[] next = new int[rows.rows()];
@@ -66,7 +73,7 @@ public final class JoinTable implements Table {
                 first[numbers[i]] = picked[i];
             }
         }
-        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, index.size()), next), index);
+        return new JoinTable(new Chains(rows, keyColumns, Arrays.copyOf(first, index.size()), next), bytes, index);
     }
 
     private static int[] matchable(Batch rows, List<Key> keys, int from, int to) {
@@ -106,7 +113,8 @@ public final class JoinTable implements Table {
 
     /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */
     public Vector distinct(int key) {
-        Vector values = rows().column(chains.keys().get(key)).gather(chains.first(), keyCount());
+        Vector column = rows().column(chains.keys().get(key));
+        Vector values = keyCount() == column.size() ? column : column.gather(chains.first(), keyCount());
         if (chains.keys().size() == 1) {
             return values;
         }
@@ -120,12 +128,12 @@ public final class JoinTable implements Table {
         int[] next = new int[keyCount()];
         Arrays.fill(next, -1);
         List<Integer> keys = IntStream.range(0, chains.keys().size()).boxed().toList();
-        return new JoinTable(new Chains(keyRows(), keys, Batches.range(0, keyCount()), next), null);
+        return new JoinTable(new Chains(keyRows(), keys, Batches.range(0, keyCount()), next));
     }
 
     /** With its hash index, whether or not that is built yet. */
     public long sizeInBytes() {
-        return sizeInBytes(rows());
+        return bytes;
     }
 
     static long sizeInBytes(Batch rows) {

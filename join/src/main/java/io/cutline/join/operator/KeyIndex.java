@@ -16,6 +16,8 @@ import java.util.List;
  */
 final class KeyIndex {
     private static final int BYTES_PER_OBJECT = 48;
+    private static final int CACHED_ROWS = 1 << 15;
+    private static final Vector[] NO_COLUMNS = {};
 
     /** The distinct rows. Past {@link #size} they hold NULLs, which are overwritten in place. */
     private final Vector[] stored;
@@ -26,6 +28,10 @@ final class KeyIndex {
 
     private int size;
     private long objectBytes;
+
+    /** Only keeps the compiler from dropping the reads. */
+    @SuppressWarnings("unused")
+    private long prefetched;
 
     KeyIndex(List<Type> types, int expectedRows) {
         stored = Batch.concat(types, List.of()).columns().toArray(Vector[]::new);
@@ -40,6 +46,7 @@ final class KeyIndex {
     int[] add(Batch rows) {
         Vector[] columns = rows.columns().toArray(Vector[]::new);
         long[] hashOf = hash(rows);
+        prefetch(hashOf);
         int[] numbers = new int[rows.rows()];
         for (int row = 0; row < numbers.length; row++) {
             if (size == hashes.length) {
@@ -59,6 +66,7 @@ final class KeyIndex {
     int[] find(Batch rows) {
         Vector[] columns = rows.columns().toArray(Vector[]::new);
         long[] hashOf = hash(rows);
+        prefetch(hashOf);
         int[] numbers = new int[rows.rows()];
         for (int row = 0; row < numbers.length; row++) {
             numbers[row] = slots[slotOf(columns, row, hashOf[row])] - 1;
@@ -81,6 +89,31 @@ final class KeyIndex {
             Values.hashInto(column, hashOf);
         }
         return hashOf;
+    }
+
+    /**
+     * In a table too large for the CPU's cache, a look-up is five misses in a row. This takes each step for all the rows in a
+     * loop of its own, where the misses overlap, so that the look-ups that follow find everything in the cache.
+     */
+    private void prefetch(long[] hashOf) {
+        if (hashes.length <= CACHED_ROWS) {
+            return;
+        }
+        int[] numbers = new int[hashOf.length];
+        long sum = 0;
+        for (int row = 0; row < numbers.length; row++) {
+            numbers[row] = slots[(int) hashOf[row] & (slots.length - 1)];
+        }
+        for (int number : numbers) {
+            sum += hashes[Math.max(0, number - 1)];
+        }
+        for (int row = 0; row < numbers.length; row++) {
+            numbers[row] = slots[slotOf(NO_COLUMNS, row, hashOf[row])] - 1;
+        }
+        for (Vector column : stored) {
+            sum += column.gather(numbers, numbers.length).sizeInBytes();
+        }
+        prefetched = sum;
     }
 
     /** The slot that holds the row, or the free one where it belongs. */

@@ -76,6 +76,10 @@ final class Fragments {
             return open;
         }
 
+        boolean isLarge() {
+            return packed.isLarge();
+        }
+
         void leave(boolean moreToCome) {
             synchronized (Fragments.this) {
                 users--;

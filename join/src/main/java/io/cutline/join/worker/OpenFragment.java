@@ -7,6 +7,7 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.operator.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardStore;
@@ -70,6 +71,17 @@ final class OpenFragment {
 
     Optional<SortKey> firstSortKey() {
         return firstSortKey;
+    }
+
+    boolean hasManyKeys() {
+        return batchCount() > 1 || !fragment.scan().sieves().isEmpty();
+    }
+
+    /** Whether so many rows are likely to leave that an unordered scan would overflow its page, and be thrown away. */
+    boolean streams() {
+        return hasManyKeys()
+                && fragment.steps().stream()
+                        .allMatch(step -> step instanceof Step.Filter || step instanceof Step.Project);
     }
 
     int batchCount() {

@@ -54,7 +54,7 @@ final class ScanTask {
     /** @param stopwatch started by this thread when it began on the request */
     ScanReply.Page run(Readers readers, Stopwatch stopwatch) {
         try (memory) {
-            waiting.addAll(Slice.of(readers.opened(), fragment.batchCount() > 1 ? cores.count() : 1));
+            waiting.addAll(Slice.of(readers.opened(), fragment.hasManyKeys() ? cores.count() : 1));
             work(false);
             // The readers must outlive every thread, so this waits after a failure too.
             helpers.forEach(CompletableFuture::join);

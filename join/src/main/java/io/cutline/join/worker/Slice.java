@@ -60,7 +60,7 @@ record Slice(List<Readers.Position> shards) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
         Feed feed = new Feed(fragment, context, pageBytes);
-        return ordered ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+        return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
     }
 
     /** All or nothing, since no cursor can say which rows an unordered scan has passed. */

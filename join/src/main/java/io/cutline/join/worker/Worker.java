@@ -107,7 +107,7 @@ public final class Worker implements AutoCloseable {
             OpenFragment fragment = entry.open();
             readers.open(shards, fragment.fragment().target(), request.cursors());
             ScanReply.Page page = new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch);
-            moreToCome = !page.remaining().isEmpty() && !abandoned.getAsBoolean();
+            moreToCome = (!page.remaining().isEmpty() || entry.isLarge()) && !abandoned.getAsBoolean();
             return page;
         } finally {
             entry.leave(moreToCome);

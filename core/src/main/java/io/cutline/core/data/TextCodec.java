@@ -1,0 +1,46 @@
+package io.cutline.core.data;
+
+import io.cutline.core.wire.WireIn;
+import io.cutline.core.wire.WireOut;
+
+/**
+ * A vector of text on the wire. A value that occurred shortly before is sent as the distance to that row, and the reader
+ * shares one string between them. That saves bytes, and above all the cache misses of everything that reads the column.
+ */
+final class TextCodec {
+    private static final int MOST_REMEMBERED = 1024;
+    private static final int NULL = 0;
+    private static final int SPELLED_OUT = 1;
+
+    private TextCodec() {}
+
+    static void write(WireOut out, Object[] values) {
+        int[] lastRows = new int[Integer.highestOneBit(Math.clamp(2L * values.length, 1, MOST_REMEMBERED))];
+        for (int row = 0; row < values.length; row++) {
+            if (values[row] instanceof String text) {
+                int hash = text.hashCode();
+                int slot = (hash ^ (hash >>> 16)) & (lastRows.length - 1);
+                int last = lastRows[slot];
+                lastRows[slot] = row;
+                boolean repeat = last < row && text.equals(values[last]);
+                out.writeCount(SPELLED_OUT + (repeat ? row - last : 0));
+                if (!repeat) {
+                    out.writeString(text);
+                }
+            } else {
+                out.writeCount(NULL);
+            }
+        }
+    }
+
+    static Object[] read(WireIn in, int size) {
+        Object[] values = new Object[size];
+        for (int row = 0; row < size; row++) {
+            int tag = in.readCount();
+            if (tag != NULL) {
+                values[row] = tag == SPELLED_OUT ? in.readString() : values[row - (tag - SPELLED_OUT)];
+            }
+        }
+        return values;
+    }
+}
