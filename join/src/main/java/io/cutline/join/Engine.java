@@ -7,7 +7,7 @@ import io.cutline.join.plan.Plan;
 import java.util.List;
 import java.util.Map;
 
-/** Runs plans. Its calls block, so each query has a virtual thread. */
+/** Runs plans. Its calls block. */
 public interface Engine {
     /**
      * One run of a plan.

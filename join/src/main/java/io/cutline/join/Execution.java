@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** A running query. One thread pulls its rows; it runs only a bounded way ahead of that thread. */
 public interface Execution extends AutoCloseable {
@@ -23,7 +24,21 @@ public interface Execution extends AutoCloseable {
             long bytesShipped,
             long bytesSpilled,
             long retries,
-            long hedges) {}
+            long hedges) {
+        public static final Stats NONE = new Stats(0, Map.of(), 0, 0, 0, 0);
+
+        Stats plus(Stats other) {
+            Map<String, Long> docs = new TreeMap<>(docsVisited);
+            other.docsVisited.forEach((index, count) -> docs.merge(index, count, Long::sum));
+            return new Stats(
+                    keysPushed + other.keysPushed,
+                    docs,
+                    bytesShipped + other.bytesShipped,
+                    bytesSpilled + other.bytesSpilled,
+                    retries + other.retries,
+                    hedges + other.hedges);
+        }
+    }
 
     /** The lines of EXPLAIN ANALYZE, once the rows have ended. */
     List<String> analysis();

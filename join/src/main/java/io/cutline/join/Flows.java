@@ -23,10 +23,10 @@ final class Flows {
     private final Context context;
     private final Map<Integer, Filling> filled = new HashMap<>();
 
-    Flows(Strategy strategy, Scans scans, Memory memory, Spill spill, Control control) {
+    Flows(Strategy strategy, Scans scans, Memory memory, Spill spill, Runnable checkpoint) {
         this.strategy = strategy;
         this.scans = scans;
-        context = new Context(memory, control::checkpoint, this::table, Optional.of(spill));
+        context = new Context(memory, checkpoint, this::table, Optional.of(spill));
     }
 
     void run(Flow flow, Sink out) {

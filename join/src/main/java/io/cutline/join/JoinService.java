@@ -4,6 +4,7 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.join.admission.Admission;
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.SpillFolder;
@@ -14,6 +15,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
@@ -36,15 +38,19 @@ public final class JoinService implements Engine, AutoCloseable {
         Worker worker = new Worker(
                 host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
         worker.serve(host.transport());
-        Admission admission = new Admission(settings.maxRunning(), settings.maxQueued());
+        Admission admission =
+                new Admission(settings.maxRunning(), settings.maxQueued(), memory, settings.nodeMemoryBytes());
         coordinator = new Coordinator(
                 host.transport().self(),
                 settings,
                 new Dispatcher(host.transport(), host.scheduler(), host.catalog()),
                 worker,
                 admission,
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("query-", 0).daemon().factory()),
                 accounts,
                 spillFolder,
+                meters.counter("cutline.query.restarts"),
                 meters.counter("cutline.scan.retries"),
                 meters.counter("cutline.scan.hedges"));
         Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
@@ -65,13 +71,14 @@ public final class JoinService implements Engine, AutoCloseable {
     @Override
     public List<String> explain(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
-            Scans scans = new Scans(coordinator, query, new Control(), memory);
+            Scans scans = new Scans(coordinator, query, new Control(), memory, false);
             return new Explanation(scans.plan(), query, Optional.empty()).lines();
         }
     }
 
     @Override
     public void close() {
+        coordinator.threads().shutdown();
         coordinator.worker().close();
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.join;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
+import io.cutline.join.admission.Place;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Strategy;
@@ -10,61 +11,75 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** One query. It runs on a virtual thread of its own, so that operators can push rows to a caller that pulls them. */
+/**
+ * One query. It runs on a thread of its own, so that operators can push rows to a caller that pulls them.
+ *
+ * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
+ */
 final class QueryRun implements Execution {
     private final Coordinator coordinator;
     private final Engine.Query query;
+    private final Place place;
     private final Control control = new Control();
     private final Handoff handoff = new Handoff();
-    private final Memory memory;
-    private final Spill spill;
-    private final Scans scans;
+    private volatile Attempt attempt;
     private boolean started;
-    private volatile Supplier<List<String>> analysis = List::of;
+    private boolean answering;
+    /** Whether workers are to be sent no table, because an attempt was refused memory. */
+    private boolean frugal;
 
     QueryRun(Coordinator coordinator, Engine.Query query) {
         this.coordinator = coordinator;
         this.query = query;
-        memory = coordinator.accounts().get();
-        spill = coordinator.spillFolder().forQuery(coordinator.settings().spill());
-        scans = new Scans(coordinator, query, control, memory);
+        place = coordinator.admission().forQuery();
+        attempt = new Attempt(Stats.NONE);
     }
 
     @Override
     public Optional<Batch> next() {
         if (!started) {
             started = true;
-            Thread.ofVirtual().name("query").start(this::run);
+            queue();
         }
         return handoff.take();
     }
 
-    private void run() {
+    private void queue() {
         try {
-            runAdmitted();
-            handoff.end();
-        } catch (StackOverflowError _) {
-            handoff.fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
-        } catch (RuntimeException | Error e) {
-            handoff.fail(CutlineException.of(e));
+            control.watch(place.queue()).whenCompleteAsync((_, _) -> run(), coordinator.threads());
+        } catch (CutlineException e) {
+            handoff.fail(e);
         }
     }
 
-    private void runAdmitted() {
-        Admission.Ticket ticket = coordinator.admission().enter();
-        try (memory;
-                spill) {
-            control.await(ticket.admitted);
-            Strategy strategy = scans.plan();
-            analysis = () -> new Explanation(strategy, query, Optional.of(scans.reports())).lines();
-            new Flows(strategy, scans, memory, spill, control).run(strategy.answer(), rows -> {
-                // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
-                handoff.put(rows, ticket::leave);
-                return true;
-            });
-        } finally {
-            ticket.leave();
+    private void run() {
+        try {
+            attempt.run();
+            handoff.end();
+        } catch (Place.Crowded _) {
+            startOver();
+        } catch (StackOverflowError _) {
+            handoff.fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
+        } catch (RuntimeException | Error e) {
+            failOrStartOver(CutlineException.of(e));
         }
+    }
+
+    private void failOrStartOver(CutlineException failure) {
+        boolean refused = failure.code() == ErrorCode.OUT_OF_MEMORY || failure.code() == ErrorCode.OVERLOADED;
+        if (refused && !answering && !frugal) {
+            frugal = true;
+            startOver();
+        } else {
+            handoff.fail(failure);
+        }
+    }
+
+    private void startOver() {
+        coordinator.restarts().increment();
+        attempt = new Attempt(attempt.stats());
+        place.markBig();
+        queue();
     }
 
     @Override
@@ -75,16 +90,59 @@ final class QueryRun implements Execution {
 
     @Override
     public Stats stats() {
-        return scans.stats(spill.writtenBytes());
+        return attempt.stats();
     }
 
     @Override
     public List<String> analysis() {
-        return analysis.get();
+        return attempt.analysis.get();
     }
 
     @Override
     public void close() {
         cancel(ErrorCode.CANCELLED.error("the query was closed"));
+    }
+
+    private final class Attempt {
+        private final Memory memory = coordinator.accounts().get();
+        private final Spill spill =
+                coordinator.spillFolder().forQuery(coordinator.settings().spill());
+        private final Scans scans = new Scans(coordinator, query, control, memory, frugal);
+        private final Stats earlier;
+        private volatile Supplier<List<String>> analysis = List::of;
+
+        Attempt(Stats earlier) {
+            this.earlier = earlier;
+        }
+
+        void run() {
+            try (memory;
+                    spill) {
+                control.checkpoint();
+                Strategy strategy = scans.plan();
+                analysis = () -> new Explanation(strategy, query, Optional.of(scans.reports())).lines();
+                new Flows(strategy, scans, memory, spill, this::checkpoint).run(strategy.answer(), this::answer);
+            } finally {
+                place.leave();
+            }
+        }
+
+        private void checkpoint() {
+            control.checkpoint();
+            if (!answering) {
+                place.check(memory);
+            }
+        }
+
+        private boolean answer(Batch rows) {
+            answering = true;
+            // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
+            handoff.put(rows, place::leave);
+            return true;
+        }
+
+        Stats stats() {
+            return earlier.plus(scans.stats(spill.writtenBytes()));
+        }
     }
 }

@@ -41,6 +41,8 @@ final class Scans {
     private static final int SAMPLED_SHARDS = 2;
 
     private static final long MOST_BYTES_SENT = 1L << 30;
+    /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
+    private static final int SHARE_SENT = 6;
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -49,12 +51,14 @@ final class Scans {
     private final long mostBytesSent;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
 
-    Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory) {
+    /** @param frugal whether to send workers no table and no list of keys, but only filters */
+    Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory, boolean frugal) {
         this.coordinator = coordinator;
         this.query = query;
         this.control = control;
         this.memory = memory;
-        mostBytesSent = Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / 4 * 3);
+        mostBytesSent =
+                frugal ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
     }
 
     Strategy plan() {

@@ -199,7 +199,7 @@ class EngineTest {
 
     @Test
     void limitsNameTheirSettings() throws IOException {
-        start(settings(1 << 25, 1 << 26, 1, 1 << 16).with(new Spill.Limits(1 << 22, 1 << 22, 0)));
+        start(settings(1 << 28, 1L << 32, 1, 1 << 16).with(new Spill.Limits(1 << 22, 1 << 22, 0)));
         try (Execution sort = cluster.start("n0", descending(endless(), 1))) {
             assertThatThrownBy(sort::next).hasMessageContaining("cutline.query_spill");
         }

@@ -9,12 +9,10 @@ import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import io.cutline.sql.algebra.Lists;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** The result of a command or of EXPLAIN: a tag, and perhaps a few rows of text. */
 final class TextResult implements Result {
-    private static final Execution.Stats NO_WORK = new Execution.Stats(0, Map.of(), 0, 0, 0, 0);
 
     private final String tag;
     private final Optional<List<Column>> columns;
@@ -40,11 +38,11 @@ final class TextResult implements Result {
     }
 
     static Result done(String tag) {
-        return new TextResult(tag, Optional.empty(), List.of(), Optional.empty(), NO_WORK);
+        return new TextResult(tag, Optional.empty(), List.of(), Optional.empty(), Execution.Stats.NONE);
     }
 
     static Result of(String tag, Optional<List<Column>> columns, List<List<String>> values, Optional<CutReport> cut) {
-        return new TextResult(tag, columns, values, cut, NO_WORK);
+        return new TextResult(tag, columns, values, cut, Execution.Stats.NONE);
     }
 
     @Override

@@ -1,19 +1,20 @@
-package io.cutline.join;
+package io.cutline.join.admission;
 
 import io.cutline.core.ErrorCode;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Lets a bounded number of queries run and a bounded number wait, in order of arrival. Thread-safe. */
-final class Admission {
+final class Line {
     private final int maxRunning;
     private final int maxQueued;
     private final Set<Ticket> running = new HashSet<>();
     private final LinkedHashSet<Ticket> queued = new LinkedHashSet<>();
 
-    Admission(int maxRunning, int maxQueued) {
+    Line(int maxRunning, int maxQueued) {
         this.maxRunning = maxRunning;
         this.maxQueued = maxQueued;
     }
@@ -21,15 +22,20 @@ final class Admission {
     synchronized Ticket enter() {
         if (running.size() == maxRunning && queued.size() == maxQueued) {
             throw ErrorCode.OVERLOADED.error(
-                    "too many queries: cutline.max_running_queries is ",
+                    "too many queries: ",
                     maxRunning,
-                    " and cutline.max_queued_queries is ",
+                    " like this one are running, and cutline.max_queued_queries is ",
                     maxQueued);
         }
         Ticket ticket = new Ticket();
         queued.add(ticket);
         admitNext();
         return ticket;
+    }
+
+    /** Only if that takes no waiting. */
+    synchronized Optional<Ticket> tryEnter() {
+        return running.size() < maxRunning ? Optional.of(enter()) : Optional.empty();
     }
 
     private synchronized void leave(Ticket ticket) {
@@ -59,7 +65,7 @@ final class Admission {
 
         /** Gives up the place, in the queue or among the running. Doing so again does nothing. */
         void leave() {
-            Admission.this.leave(this);
+            Line.this.leave(this);
         }
     }
 }

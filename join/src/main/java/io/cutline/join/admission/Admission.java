@@ -1,0 +1,46 @@
+package io.cutline.join.admission;
+
+import io.cutline.join.operator.Memory;
+
+/**
+ * A node's queues. Every query starts as an ordinary one. Those that turn out to be big have a few places and a queue of their
+ * own, so that light queries never wait behind them.
+ */
+public final class Admission {
+    /** Two, so that one long query does not hold up all the others. When both are as large as they may be, one spills. */
+    private static final int BIG_PLACES = 2;
+    /** A query is big once it holds more than this share of the node's memory for queries. */
+    private static final int LIGHT_SHARE = 32;
+
+    private final Line ordinary;
+    private final Line big;
+    private final Memory node;
+    private final long nodeBytes;
+
+    public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes) {
+        ordinary = new Line(maxRunning, maxQueued);
+        big = new Line(BIG_PLACES, maxQueued);
+        this.node = node;
+        this.nodeBytes = nodeBytes;
+    }
+
+    public Place forQuery() {
+        return new Place(this, ordinary, big);
+    }
+
+    boolean isBig(Memory query) {
+        return query.used() > nodeBytes / LIGHT_SHARE;
+    }
+
+    boolean isShortOfMemory() {
+        return node.used() > nodeBytes / 2;
+    }
+
+    public int running() {
+        return ordinary.running() + big.running();
+    }
+
+    public int queued() {
+        return ordinary.queued() + big.queued();
+    }
+}
