@@ -1,5 +1,8 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.data.GroupCalls.Result.Written;
+import io.cutline.cluster.raft.Machine;
+import io.cutline.core.wire.Codec;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.UUID;
@@ -21,7 +24,10 @@ final class RecentOutcomes {
         record Forgotten() implements Recall {}
     }
 
-    private final SequencedMap<UUID, Outcome> outcomes = new LinkedHashMap<>();
+    /** Encoded, since thousands of small objects that live for seconds would lengthen the collector's pauses. */
+    private record Kept(Machine.Position position, Timeline.Note note, byte[] results, int weight) {}
+
+    private final SequencedMap<UUID, Kept> outcomes = new LinkedHashMap<>();
     private long completeAfterIndex;
     private int weight;
 
@@ -33,25 +39,27 @@ final class RecentOutcomes {
     }
 
     synchronized void add(UUID id, Outcome outcome) {
-        outcomes.put(id, outcome);
+        byte[] results = Codec.of(Written.class).encode(new Written(outcome.results()));
+        outcomes.put(id, new Kept(outcome.position(), outcome.note(), results, weightOf(outcome)));
         weight += weightOf(outcome);
         while (weight > MAX_RESULTS && outcomes.size() > 1) {
-            Outcome oldest = outcomes.pollFirstEntry().getValue();
-            weight -= weightOf(oldest);
+            Kept oldest = outcomes.pollFirstEntry().getValue();
+            weight -= oldest.weight();
             completeAfterIndex = oldest.position().index();
         }
     }
 
     /** Whether an entry was applied, given that it can only be after {@code afterIndex} in the log. */
     synchronized Recall recall(UUID id, long afterIndex) {
-        Outcome outcome = outcomes.get(id);
-        if (outcome != null) {
-            return new Recall.Applied(outcome);
+        Kept kept = outcomes.get(id);
+        if (kept != null) {
+            Written written = Codec.of(Written.class).decode(kept.results());
+            return new Recall.Applied(new Outcome(kept.position(), kept.note(), written.results()));
         }
         return afterIndex >= completeAfterIndex ? new Recall.NotApplied() : new Recall.Forgotten();
     }
 
-    /** An entry takes about the memory of four results. */
+    /** An entry counts as four results, so that empty ones are bounded too. */
     private static int weightOf(Outcome outcome) {
         return 4 + outcome.results().size();
     }

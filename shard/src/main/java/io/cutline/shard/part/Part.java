@@ -8,6 +8,7 @@ import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
 import java.util.Set;
+import org.apache.lucene.util.BytesRef;
 
 /** A run of a shard's rows, in rising order of sequence number. Any thread may read it, unless a method says otherwise. */
 public abstract sealed class Part implements ColumnSource permits Segment, Tail {
@@ -27,7 +28,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
     public abstract int rowsThrough(long seqNo);
 
     /** Null if the part has never seen the id. Only under the shard's write lock. */
-    public abstract Newest newest(String id) throws IOException;
+    public abstract Newest newest(BytesRef id) throws IOException;
 
     public abstract byte[] source(int row) throws IOException;
 

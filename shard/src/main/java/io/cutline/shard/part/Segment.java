@@ -88,8 +88,8 @@ public final class Segment extends Part {
     }
 
     @Override
-    public Newest newest(String id) throws IOException {
-        if (!ids.seekExact(new BytesRef(id))) {
+    public Newest newest(BytesRef id) throws IOException {
+        if (!ids.seekExact(id)) {
             return null;
         }
         idPostings = ids.postings(idPostings, PostingsEnum.NONE);
@@ -106,7 +106,8 @@ public final class Segment extends Part {
         if (row >= 0 && seqNo(row) > deletedBy) {
             return new Newest.Row(version(seqNo(row), row), this, row);
         }
-        return new Newest.Tombstone(version(deletedBy, tombstone), id, number(SegmentLayout.DELETED_AT, tombstone));
+        return new Newest.Tombstone(
+                version(deletedBy, tombstone), id.utf8ToString(), number(SegmentLayout.DELETED_AT, tombstone));
     }
 
     @Override

@@ -58,13 +58,13 @@ public final class SegmentLayout {
     }
 
     List<IndexableField> fields(Document document) {
-        List<IndexableField> fields = identity(document.id(), document.version());
-        fields.add(new BinaryDocValuesField(ID, new BytesRef(document.id())));
-        fields.add(new BinaryDocValuesField(SOURCE, new BytesRef(document.source())));
-        for (int position = 0; position < document.values().length; position++) {
+        List<IndexableField> fields = identity(document.idBytes(), document.version());
+        fields.add(new BinaryDocValuesField(ID, document.idBytes()));
+        fields.add(new BinaryDocValuesField(SOURCE, document.source()));
+        for (int position = 0; position < names.size(); position++) {
             String name = names.get(position);
             FieldType type = mapping.fields().get(position).type();
-            switch (document.values()[position]) {
+            switch (document.value(position)) {
                 case null -> {}
                 case String text
                 when type == FieldType.TEXT -> {
@@ -79,16 +79,16 @@ public final class SegmentLayout {
     }
 
     List<IndexableField> fields(Newest.Tombstone tombstone) {
-        List<IndexableField> fields = identity(tombstone.id(), tombstone.version());
+        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version());
         // Lucene wants a field to have the same structures in every document that has it.
         fields.add(new BinaryDocValuesField(ID, new BytesRef()));
         fields.add(new NumericDocValuesField(DELETED_AT, tombstone.deletedAtMillis()));
         return fields;
     }
 
-    private List<IndexableField> identity(String id, Version version) {
+    private List<IndexableField> identity(BytesRef id, Version version) {
         List<IndexableField> fields = new ArrayList<>(8 + names.size());
-        fields.add(new StringField(ID, new BytesRef(id), Field.Store.NO));
+        fields.add(new StringField(ID, id, Field.Store.NO));
         fields.add(new NumericDocValuesField(SEQ_NO, version.seqNo()));
         fields.add(new NumericDocValuesField(TERM, version.term()));
         fields.add(new NumericDocValuesField(VERSION, version.number()));

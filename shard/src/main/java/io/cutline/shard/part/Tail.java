@@ -9,24 +9,29 @@ import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
 
 /** The newest writes of a shard, in memory and readable at once. One thread appends, under the shard's write lock. */
 public final class Tail extends Part {
-    private static final int BYTES_PER_ENTRY = 250;
-    private static final int BYTES_PER_VALUE = 40;
+    private static final int BYTES_PER_ENTRY = 80;
 
-    private final Map<String, Newest> newest = new HashMap<>();
+    /** A row's number, or the complement of a place in {@code tombstones}. */
+    private final IdTable newest = new IdTable(entry -> entry(entry).idBytes());
+
+    /** Packed as documents whose one value is the time of deletion. */
+    private final List<Document> tombstones = new ArrayList<>();
+
     private final Map<String, TailTerms> terms = new ConcurrentHashMap<>();
     private volatile Document[] documents = new Document[16];
     private volatile int rows;
@@ -47,16 +52,26 @@ public final class Tail extends Part {
         }
         documents[row] = document;
         rows = row + 1;
-        newest.put(document.id(), new Newest.Row(document.version(), this, row));
-        bytes = bytes()
-                + BYTES_PER_ENTRY
-                + 3L * document.source().length / 2
-                + (long) BYTES_PER_VALUE * document.values().length;
+        enter(document, row);
     }
 
     public void add(Newest.Tombstone tombstone) {
-        newest.put(tombstone.id(), tombstone);
-        bytes = bytes() + BYTES_PER_ENTRY;
+        Object[] deletedAt = {tombstone.deletedAtMillis()};
+        tombstones.add(new Document(tombstone.id(), tombstone.version(), BytesRef.EMPTY_BYTES, deletedAt));
+        enter(tombstones.getLast(), ~(tombstones.size() - 1));
+    }
+
+    private void enter(Document document, int entry) {
+        newest.put(document.idBytes(), entry);
+        bytes = bytes() + BYTES_PER_ENTRY + document.sizeInBytes();
+    }
+
+    private Document entry(int entry) {
+        return entry >= 0 ? documents[entry] : tombstones.get(~entry);
+    }
+
+    private static Newest.Tombstone unpack(Document tombstone) {
+        return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
     }
 
     /** About how much heap the writes take. 0 only if there is none. */
@@ -66,13 +81,11 @@ public final class Tail extends Part {
 
     /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
     public Iterator<List<IndexableField>> toLucene() {
-        Stream<Newest.Tombstone> tombstones = newest.values().stream()
-                .filter(Newest.Tombstone.class::isInstance)
-                .map(Newest.Tombstone.class::cast)
-                .sorted(Comparator.comparingLong(
-                        tombstone -> tombstone.version().seqNo()));
+        Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
+                .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
+                .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = new SegmentLayout(mapping);
-        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), tombstones.map(layout::fields))
+        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), standing.map(layout::fields))
                 .iterator();
     }
 
@@ -88,7 +101,7 @@ public final class Tail extends Part {
 
     @Override
     public long seqNo(int row) {
-        return documents[row].version().seqNo();
+        return documents[row].seqNo();
     }
 
     @Override
@@ -115,13 +128,17 @@ public final class Tail extends Part {
     }
 
     @Override
-    public Newest newest(String id) {
-        return newest.get(id);
+    public Newest newest(BytesRef id) {
+        int entry = newest.get(id);
+        if (entry == IdTable.NONE) {
+            return null;
+        }
+        return entry >= 0 ? new Newest.Row(entry(entry).version(), this, entry) : unpack(entry(entry));
     }
 
     @Override
     public byte[] source(int row) {
-        return documents[row].source();
+        return BytesRef.deepCopyOf(documents[row].source()).bytes;
     }
 
     @Override

@@ -24,7 +24,9 @@ import org.apache.lucene.util.IOSupplier;
  * until then, so the disk sees three files for a segment, and the process one mapping.
  */
 final class ShardFiles extends NRTCachingDirectory {
-    private static final long SMALL_MERGE_BYTES = 16 << 20;
+    /** A file in memory is garbage twice its size, which for larger merges costs more than the files do. */
+    private static final long SMALL_MERGE_BYTES = 1 << 20;
+
     private static final Set<String> LASTING_EXTENSIONS = Set.of("cfs", "cfe", "si");
 
     ShardFiles(Directory disk) {

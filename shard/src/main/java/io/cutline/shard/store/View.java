@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.util.BytesRef;
 
 /** The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last tail. */
 record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, List<Part> parts) {
@@ -30,8 +31,9 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, Li
 
     /** The last write to an id, or null if there was none or it is a forgotten delete. */
     Newest newest(String id, Progress now) throws IOException {
+        BytesRef bytes = new BytesRef(id);
         for (Part part : parts.reversed()) {
-            switch (part.newest(id)) {
+            switch (part.newest(bytes)) {
                 case null -> {}
                 // A lease can keep a deleted row for longer than its tombstone.
                 case Newest.Row row -> {
