@@ -46,6 +46,11 @@ public final class GroupCopy implements Replica {
         return machine.files().shards().stream().mapToLong(Shard::count).toArray();
     }
 
+    @Override
+    public boolean isShortOfSpace() {
+        return leader.isShortOfSpace();
+    }
+
     /** Reads the committed files against their checksums, and throws CorruptCopyException if one is damaged. */
     @Override
     public void verify() throws IOException {

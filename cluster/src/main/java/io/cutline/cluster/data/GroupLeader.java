@@ -48,6 +48,10 @@ final class GroupLeader {
         this.wallClock = wallClock;
     }
 
+    boolean isShortOfSpace() {
+        return admission.isShortOfSpace();
+    }
+
     GroupCalls.Leading leading() {
         RaftCopy.Status status = raft.status();
         return status.role() == RaftCopy.Role.LEADER

@@ -37,6 +37,11 @@ final class WriteAdmission {
         return Optional.empty();
     }
 
+    /** True somewhat before writes are refused, which leaves time to hand over. */
+    boolean isShortOfSpace() {
+        return freeBytes() < 2 * reserveBytes;
+    }
+
     void release(int bytes) {
         bytesUnderWay.addAndGet(-bytes);
     }

@@ -61,6 +61,12 @@ public final class MetadataCopy implements Replica {
         return new long[0];
     }
 
+    /** The metadata is small, and is written for as long as there is any space at all. */
+    @Override
+    public boolean isShortOfSpace() {
+        return false;
+    }
+
     @Override
     public void verify() throws IOException {
         machine.verify();

@@ -9,6 +9,9 @@ public interface Replica extends AutoCloseable {
     /** For each of its shards, in order. */
     long[] documentCounts();
 
+    /** Whether it would soon refuse writes, if it led, for want of disk space. */
+    boolean isShortOfSpace();
+
     /** Reads its files against their checksums. Slow. Damage is a {@link CorruptCopyException}. */
     void verify() throws IOException;
 

@@ -17,10 +17,19 @@ public record CopyReport(boolean intact, Optional<Running> running, String troub
      * @param leads a quorum confirmed it, after it was asked
      * @param recentCommitIndex the commit index of a second or two ago. Followers always trail the present one under load
      */
-    public record Running(RaftCopy.Status status, boolean leads, long recentCommitIndex, long[] documentCounts) {}
+    public record Running(
+            RaftCopy.Status status,
+            boolean leads,
+            long recentCommitIndex,
+            long[] documentCounts,
+            boolean shortOfSpace) {}
 
     public boolean leads() {
         return running.filter(Running::leads).isPresent();
+    }
+
+    boolean hasSpace() {
+        return running.filter(copy -> !copy.shortOfSpace()).isPresent();
     }
 
     /** Whether this copy is out of doubt, and holds what that leader had lately committed. */

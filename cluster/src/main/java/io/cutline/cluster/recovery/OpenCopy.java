@@ -59,12 +59,14 @@ final class OpenCopy implements AutoCloseable {
     CompletableFuture<CopyReport.Running> report() {
         RaftCopy.Status status = raft().status();
         long[] counts = replica.documentCounts();
+        boolean shortOfSpace = replica.isShortOfSpace();
         CompletableFuture<Boolean> leads = status.role() == RaftCopy.Role.LEADER
                 ? raft().confirmLeadership(status.term())
                         .exceptionally(_ -> false)
                         .completeOnTimeout(false, CONFIRM_MILLIS, TimeUnit.MILLISECONDS)
                 : CompletableFuture.completedFuture(false);
-        return leads.thenApply(confirmed -> new CopyReport.Running(status, confirmed, recentCommitIndex, counts));
+        return leads.thenApply(
+                confirmed -> new CopyReport.Running(status, confirmed, recentCommitIndex, counts, shortOfSpace));
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ final class Steward {
                 settle(group);
             } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {
                 move(group, status);
+            } else if (copy.replica().isShortOfSpace()) {
+                yieldToOneWithSpace(group, status.term());
             } else if (group.shardCount() > 0 && !group.target().getFirst().equals(context.self())) {
                 yieldToPreferred(group, status.term());
             }
@@ -128,10 +131,20 @@ final class Steward {
         }
     }
 
+    /** The other copies can take writes without this one, but only if one of them leads. */
+    private void yieldToOneWithSpace(GroupInfo group, long term) throws InterruptedException {
+        List<String> heirs = caughtUp(group, group.target(), term, CopyReport::hasSpace);
+        if (!heirs.isEmpty()) {
+            transfer(group, heirs.getFirst());
+        }
+        orders.rest(AFTER_FAILURE);
+    }
+
     private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
         String preferred = group.target().getFirst();
         if (!context.metadata().state().isUp(preferred)
-                || caughtUp(group, List.of(preferred), term).isEmpty()) {
+                || caughtUp(group, List.of(preferred), term, CopyReport::hasSpace)
+                        .isEmpty()) {
             postponeTransfer(STEADY_BEFORE_LEADING);
         }
         long now = System.nanoTime();
@@ -159,10 +172,16 @@ final class Steward {
 
     /** Those of the other nodes whose copies are caught up, in the order given. */
     private List<String> caughtUp(GroupInfo group, List<String> nodes, long term) throws InterruptedException {
+        return caughtUp(group, nodes, term, _ -> true);
+    }
+
+    private List<String> caughtUp(GroupInfo group, List<String> nodes, long term, Predicate<CopyReport> also)
+            throws InterruptedException {
         long commitIndex = copy.recentCommitIndex();
         Map<String, CopyReport> reports = orders.await(context.peers().askPeers(nodes, group.id()), group);
         return nodes.stream()
                 .filter(node -> reports.containsKey(node) && reports.get(node).isCaughtUpWith(term, commitIndex))
+                .filter(node -> also.test(reports.get(node)))
                 .toList();
     }
 }
