@@ -21,7 +21,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,9 +32,8 @@ public final class Keeper implements AutoCloseable {
     /** Checksums take a fiftieth of one thread's time at most. */
     private static final int REST_PER_WORK = 50;
 
-    /** What the copies of one node share. {@code nextTransferNanos} spaces out the hand-overs of leadership. */
-    record Context(
-            String self, MetadataClient metadata, CopyCalls peers, Semaphore opening, AtomicLong nextTransferNanos) {}
+    /** What the copies of one node share. */
+    record Context(String self, MetadataClient metadata, CopyCalls peers, Semaphore opening) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -56,12 +54,7 @@ public final class Keeper implements AutoCloseable {
 
     public Keeper(Transport transport, MetadataClient metadata, DataFolder folder, Duties duties) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
-        this.context = new Context(
-                transport.self(),
-                metadata,
-                new CopyCalls(transport),
-                new Semaphore(parallelOpens),
-                new AtomicLong(System.nanoTime()));
+        this.context = new Context(transport.self(), metadata, new CopyCalls(transport), new Semaphore(parallelOpens));
         this.folder = folder;
         this.duties = duties;
         transport.serve(CopyCalls.NODE, (_, _) -> report());

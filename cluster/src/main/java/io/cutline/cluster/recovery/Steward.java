@@ -21,8 +21,11 @@ final class Steward {
     private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
     /** A node that has just come back is cold, and may be about to fail again. */
     private static final Duration STEADY_BEFORE_LEADING = Duration.ofSeconds(5);
-    /** Each hand-over stalls writes for a moment, so a node makes one at a time. */
-    private static final Duration BETWEEN_TRANSFERS = Duration.ofSeconds(1);
+    /**
+     * A hand-over stalls writes for a moment and voids the cuts around it, so one after another they starve the cuts. All
+     * nodes make theirs together, at multiples of this by the wall clock. Clocks that disagree only spread them out.
+     */
+    private static final Duration TRANSFER_ROUND = Duration.ofSeconds(5);
 
     private static final Duration AFTER_TRANSFER = Duration.ofSeconds(15);
     private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
@@ -147,11 +150,10 @@ final class Steward {
                         .isEmpty()) {
             postponeTransfer(STEADY_BEFORE_LEADING);
         }
-        long now = System.nanoTime();
-        long slot = context.nextTransferNanos().get();
-        if (now - transferFromNanos >= 0
-                && now - slot >= 0
-                && context.nextTransferNanos().compareAndSet(slot, now + BETWEEN_TRANSFERS.toNanos())) {
+        Duration untilRound =
+                TRANSFER_ROUND.minusMillis(Math.floorMod(System.currentTimeMillis(), TRANSFER_ROUND.toMillis()));
+        if (System.nanoTime() - transferFromNanos >= 0 && untilRound.compareTo(AFTER_FAILURE.multipliedBy(2)) <= 0) {
+            orders.rest(untilRound);
             postponeTransfer(AFTER_TRANSFER);
             transfer(group, preferred);
         }
