@@ -6,7 +6,15 @@ package io.cutline.core;
  */
 public enum PlantedBug {
     /** Each group is read as of its own last refresh, as a search engine would, and not at one instant. */
-    NEWEST_READERS;
+    NEWEST_READERS,
+    /** A scan leaves out the last write of its cut. */
+    REWIND_TOO_FAR,
+    /** A copy that starts believes whatever its disk holds. */
+    TRUST_ANY_DISK,
+    /** A new leader does not look whether a write that is sent again was already applied. */
+    APPLY_RESENT_WRITES,
+    /** A query that asks for the latest cut gets the newest one at hand. */
+    LATEST_DOES_NOT_WAIT;
 
     private static final String PLANTED =
             System.getProperty("cutline.plantedBug", "").replace('-', '_');

@@ -5,6 +5,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,9 +58,10 @@ final class CutBoard implements Cuts {
 
     private Optional<DatedCut> find(Waiter waiter) {
         Wanted wanted = waiter.wanted();
+        boolean latest = wanted.latest() && !PlantedBug.LATEST_DOES_NOT_WAIT.isPlanted();
         return newestCovering(wanted.indices())
                 .filter(found -> found.cut().id() >= wanted.leastId())
-                .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
+                .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0);
     }
 

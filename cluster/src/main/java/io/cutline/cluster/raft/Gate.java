@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.core.PlantedBug;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -92,7 +93,7 @@ final class Gate {
     /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
     synchronized void reset() {
         doubt();
-        if (log.voters().all().equals(List.of(self))) {
+        if (log.voters().all().equals(List.of(self)) || PlantedBug.TRUST_ANY_DISK.isPlanted()) {
             standing = new Trusted();
         }
     }

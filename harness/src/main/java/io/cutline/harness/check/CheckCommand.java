@@ -93,7 +93,7 @@ public final class CheckCommand implements Callable<Integer> {
         return findings.broken().isEmpty() ? 0 : 1;
     }
 
-    public Findings check() throws IOException, SQLException {
+    private Findings check() throws IOException, SQLException {
         Path folder = dir.isPresent() ? Files.createDirectory(dir.get().toAbsolutePath()) : Folders.temporary();
         System.out.printf("Seed %d; files are in %s%n", seed, folder);
         Findings findings = outside.nodes().isEmpty()

@@ -4,7 +4,6 @@ import io.cutline.harness.check.probe.Probes;
 import io.cutline.harness.check.seen.Event;
 import io.cutline.harness.check.seen.Key;
 import io.cutline.harness.check.seen.Notebook;
-import io.cutline.harness.check.seen.Promise;
 import io.cutline.harness.check.seen.Shard;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.client.RestClient;
@@ -27,8 +26,6 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     private static final String INDEX = "check_unreplicated";
     private static final int SHARDS_PER_NODE = 2;
     private static final int DOCUMENTS = 100;
-    private static final Duration PROMPT = Duration.ofSeconds(10);
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     /** A query that needs the lost shard fails and names it, and the index's other shards take writes. */
     void loseShard(int victim, int witness) {
@@ -52,33 +49,26 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
         dropIndex(survivor);
     }
 
-    /** Every shard saves writes while a query runs that would take hours. */
+    /** Every node saves writes while a query runs that would take hours. */
     void queryHeavily(int node) {
-        long since = notebook.now();
+        Map<Integer, Key> keys = createIndex();
         try (Connection connection = cluster.connect(node);
                 Statement statement = connection.createStatement()) {
             CompletableFuture<Void> query = Threads.start(() -> crossJoin(statement));
             notebook.sleep(length);
-            long loaded = notebook.now();
-            while (!notebook.allSavedSince(loaded) && notebook.now() - since < PATIENCE.toNanos()) {
-                notebook.sleep(Duration.ofMillis(100));
-            }
-            notebook.add(Event.Trial.of(
-                    Promise.INDEPENDENT_SHARDS,
-                    "endless queries",
-                    notebook.allSavedSince(loaded),
-                    "a query stopped writes"));
+            keys.values().forEach(key -> write(node, key, "writes beside an endless query"));
             statement.cancel();
             query.join();
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
+        dropIndex(node);
     }
 
     private static void crossJoin(Statement statement) {
         try {
-            statement.execute(
-                    "SELECT count(*) FROM orders a, orders b WHERE a.amount_cents + b.buyer_id < a.buyer_id + b.amount_cents");
+            statement.execute("SELECT count(*) FROM orders a, orders b, " + INDEX
+                    + " c WHERE a.amount_cents + c._seq_no < b.amount_cents");
         } catch (SQLException e) {
             System.out.printf("%10s  the query ended with %s %s%n", "", e.getSQLState(), e.getMessage());
         }
@@ -111,17 +101,12 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     private void query(int node) {
         long sent = notebook.now();
         RestClient.Response response = cluster.rest(node).sql("SELECT _id FROM " + INDEX);
-        long took = notebook.now() - sent;
-        String outcome = "after %s: HTTP %d %.300s".formatted(Span.seconds(took), response.status(), response.body());
-        System.out.printf("%10s  %s%n", "", outcome);
-        boolean named = !response.ok()
-                && response.body().contains(INDEX)
-                && response.body().contains("shard");
-        notebook.add(Event.Trial.of(Promise.LOST_SHARD_IS_NAMED, "queries", named && took < PROMPT.toNanos(), outcome));
+        notebook.add(new Event.LostShardQuery(
+                new Span(node, sent, notebook.now()), INDEX, response.status(), response.body()));
     }
 
-    private void write(int node, Key key, String unit) {
+    private void write(int node, Key key, String situation) {
         RestClient.Response response = cluster.rest(node).put(key.path(), "{}");
-        notebook.add(Event.Trial.of(Promise.INDEPENDENT_SHARDS, unit, response.ok(), unit + ": " + response));
+        notebook.add(new Event.WriteAlone(situation, response.status(), response.body()));
     }
 }

@@ -35,6 +35,14 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
         connections();
         waitsFor();
         events.all(Event.Read.class).forEach(this::freshness);
+        events.all(Event.LostShardQuery.class)
+                .forEach(query -> findings.check(
+                        Promise.LOST_SHARD_IS_NAMED,
+                        "queries",
+                        query.status() / 100 != 2
+                                && query.body().contains(query.index())
+                                && query.body().matches("(?s).*(shard |\\[)\\d.*"),
+                        query::toString));
     }
 
     private void exactness() {

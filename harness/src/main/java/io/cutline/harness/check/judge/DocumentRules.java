@@ -37,6 +37,9 @@ record DocumentRules(Events events, Ledger ledger, Findings findings) {
             }
         });
         events.all(Event.Doubt.class).forEach(this::silence);
+        events.all(Event.WriteAlone.class)
+                .forEach(write -> findings.check(
+                        Promise.INDEPENDENT_SHARDS, write.situation(), write.status() / 100 == 2, write::toString));
     }
 
     /** The writer knows what its document holds, so it knows whether a condition is met. */

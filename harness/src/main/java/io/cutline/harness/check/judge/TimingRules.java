@@ -17,8 +17,14 @@ import java.util.stream.Stream;
 record TimingRules(Events events, Findings findings) {
     private static final long FRESH_MILLIS = 1_500;
     private static final long RESUME_MILLIS = 5_000;
+    private static final long PROMPT_MILLIS = 10_000;
 
-    private record Aged(Span span, long millis) {}
+    private record Aged(Span span, long millis) {
+        @Override
+        public String toString() {
+            return "%,d ms (node %d, %s)".formatted(millis, span.node(), Span.seconds(span.sent()));
+        }
+    }
 
     void judge() {
         List<Aged> joinAges = events.all(Event.Join.class)
@@ -31,18 +37,24 @@ record TimingRules(Events events, Findings findings) {
                         read -> read.cut().indices().toString(), TreeMap::new, Collectors.toList()))
                 .forEach((indices, reads) -> freshness(indices, ages(reads.stream())));
         failures();
+        events.all(Event.LostShardQuery.class)
+                .forEach(query -> findings.check(
+                        Promise.LOST_SHARD_IS_NAMED,
+                        "times to fail",
+                        millis(query.span()) <= PROMPT_MILLIS,
+                        query::toString));
         List<Aged> ages = Stream.concat(joinAges.stream(), ages(events.all(Event.Read.class)))
                 .toList();
         List<Aged> stalls = writeStalls();
         events.periods().filter(period -> period.victim().isPresent()).forEach(period -> {
-            long stall = longest(stalls, period);
-            long age = longest(ages, period);
-            String line = "%s: writes stalled %,d ms, oldest cut %,d ms".formatted(period, stall, age);
-            findings.measured(line + ", slowest join %,d ms".formatted(slowestJoin(period)));
+            Aged stall = longest(stalls, period);
+            Aged age = longest(ages, period);
+            String line = "%s: writes stalled %s, oldest cut %s".formatted(period, stall, age);
+            findings.measured(line + ", slowest join " + slowestJoin(period));
             findings.check(
                     Promise.AVAILABLE,
                     "faults of one node",
-                    stall <= RESUME_MILLIS && age <= RESUME_MILLIS,
+                    Math.max(stall.millis(), age.millis()) <= RESUME_MILLIS,
                     () -> line);
         });
     }
@@ -58,13 +70,8 @@ record TimingRules(Events events, Findings findings) {
                 .toList();
         if (!ages.isEmpty()) {
             long p99 = ages.get(Math.ceilDiv(ages.size() * 99, 100) - 1).millis();
-            String line = "healthy, %s: age_ms p50 %,d, p99 %,d, most %,d (%s)"
-                    .formatted(
-                            subject,
-                            ages.get(ages.size() / 2).millis(),
-                            p99,
-                            ages.getLast().millis(),
-                            ages.getLast().span());
+            String line = "healthy, %s: age_ms p50 %,d, p99 %,d, most %s"
+                    .formatted(subject, ages.get(ages.size() / 2).millis(), p99, ages.getLast());
             findings.measured(line);
             findings.add(
                     Promise.FRESH,
@@ -109,7 +116,7 @@ record TimingRules(Events events, Findings findings) {
         return stalls;
     }
 
-    private long slowestJoin(Period period) {
+    private Aged slowestJoin(Period period) {
         return longest(
                 events.all(Event.Join.class)
                         .map(join -> new Aged(join.span(), millis(join.span())))
@@ -117,12 +124,11 @@ record TimingRules(Events events, Findings findings) {
                 period);
     }
 
-    private long longest(List<Aged> samples, Period period) {
+    private Aged longest(List<Aged> samples, Period period) {
         return samples.stream()
                 .filter(sample -> period.overlaps(sample.span()) && !events.isExcused(sample.span()))
-                .mapToLong(Aged::millis)
-                .max()
-                .orElse(0);
+                .max(Comparator.comparingLong(Aged::millis))
+                .orElse(new Aged(new Span(0, period.from(), period.from()), 0));
     }
 
     private static long millis(Span span) {

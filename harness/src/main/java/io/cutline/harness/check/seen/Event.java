@@ -92,13 +92,19 @@ public sealed interface Event {
     record Doubt(Shard shard, long from, long to) implements Event {}
 
     /**
+     * A write to a shard that is whole, while others are not or while a query runs.
+     *
+     * @param situation what the shard had to do without, in the plural
+     */
+    record WriteAlone(String situation, int status, String body) implements Event {}
+
+    /** The reply to a query that needs a shard of which no copy is up. */
+    record LostShardQuery(Span span, String index, int status, String body) implements Event {}
+
+    /**
      * Something that was tried and judged on the spot, since it needs more than this record holds.
      *
      * @param unit what {@code count} counts
      */
-    record Trial(Promise promise, String unit, long count, List<String> violations) implements Event {
-        public static Trial of(Promise promise, String unit, boolean kept, String violation) {
-            return new Trial(promise, unit, 1, kept ? List.of() : List.of(violation));
-        }
-    }
+    record Trial(Promise promise, String unit, long count, List<String> violations) implements Event {}
 }

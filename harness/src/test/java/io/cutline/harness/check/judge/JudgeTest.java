@@ -1,0 +1,193 @@
+package io.cutline.harness.check.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.cutline.harness.check.seen.Event;
+import io.cutline.harness.check.seen.Event.Kind;
+import io.cutline.harness.check.seen.Event.Mode;
+import io.cutline.harness.check.seen.Event.Outcome;
+import io.cutline.harness.check.seen.Key;
+import io.cutline.harness.check.seen.Period;
+import io.cutline.harness.check.seen.Position;
+import io.cutline.harness.check.seen.Promise;
+import io.cutline.harness.check.seen.Span;
+import io.cutline.harness.check.seen.Version;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * An honest record, and for each promise the events that a cluster would add to it by breaking that promise. Times are in
+ * milliseconds. The two documents are in different indices, each of one shard.
+ */
+class JudgeTest {
+    private static final Key A = new Key("left", "a");
+    private static final Key B = new Key("right", "b");
+    private static final Version A1 = new Version(A, 0, 0, 1);
+    private static final Version B1 = new Version(B, 0, 0, 2);
+    private static final Version A2 = new Version(A, 0, 1, 3);
+    private static final long REFUSED_TOKEN = 4;
+    private static final long DOUBTFUL_TOKEN = 5;
+    private static final Version B2 = new Version(B, 0, 1, DOUBTFUL_TOKEN);
+    private static final Period KILL = new Period("kill", OptionalInt.of(1), nanos(10_000), nanos(20_000));
+
+    private static final List<Event> HONEST = List.of(
+            saved(100, A1, 1),
+            saved(200, B1, 1),
+            new Event.Write(span(300), A, Kind.UPDATE, A2.token(), true, new Outcome.Saved(A2, 2)),
+            new Event.Write(span(400), A, Kind.IF_OUTDATED, REFUSED_TOKEN, false, new Outcome.Refused(409)),
+            new Event.Write(span(500), B, Kind.INDEX, DOUBTFUL_TOKEN, false, new Outcome.Unknown()),
+            read(250, Mode.REFRESH, cut(0, -1), 100, A1),
+            read(260, Mode.LATEST, cut(0, 0), 0, A1, B1),
+            after(cut(0, 0), 270, Mode.REPEAT, cut(0, 0), A1, B1),
+            after(cut(0, 0), 450, Mode.MIN_CUT, cut(1, 0), A2, B1),
+            // A write in doubt may show at any time.
+            get(600, B1, 1, false),
+            get(700, B2, 2, false),
+            get(30_000, A2, 2, true),
+            get(30_000, B2, 2, true),
+            new Event.Fault(KILL),
+            new Event.FailedRead(new Span(1, nanos(11_000), nanos(11_001)), Mode.REFRESH, "the victim may fail"),
+            new Event.Bulk(span(11_000), 0, false),
+            new Event.Bulk(span(15_000), 100, true),
+            new Event.Doubt(A1.shard(), nanos(21_000), nanos(22_000)),
+            new Event.WriteAlone("writes", 201, ""),
+            new Event.LostShardQuery(span(12_000), "left", 503, "no copy of shard 0 of left"),
+            new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
+
+    @Test
+    void theHonestRecordKeepsEveryPromise() {
+        Findings findings = Judge.of(HONEST, true);
+        assertThat(findings.broken()).as("%s", findings).isEmpty();
+        assertThat(findings.judged()).containsExactlyInAnyOrder(Promise.values());
+    }
+
+    static Stream<Arguments> lies() {
+        return Stream.of(
+                lie(Promise.EXACT, "a row is missing", read(450, Mode.REFRESH, cut(1, 0), 100, A2)),
+                lie(Promise.EXACT, "a row comes twice", read(450, Mode.REFRESH, cut(1, 0), 100, A2, B1, B1)),
+                lie(Promise.EXACT, "a row is from past the cut", read(305, Mode.REFRESH, cut(0, 0), 100, A2, B1)),
+                lie(Promise.NEVER_TORN, "an effect without its cause", new Event.JoinCut(cut(-1, 0))),
+                lie(
+                        Promise.NEVER_TORN,
+                        "the cause was only seen by a GET",
+                        new Event.Applied(A1.shard(), 2, nanos(800), nanos(810), nanos(810)),
+                        new Event.JoinCut(cut(2, 0))),
+                lie(Promise.NEVER_BACKWARDS, "two cuts cross", new Event.JoinCut(cut(0, 1))),
+                lie(
+                        Promise.NEVER_BACKWARDS,
+                        "a connection goes back",
+                        new Event.Read(
+                                span(280), nanos(260), Mode.REFRESH, cut(0, -1), 100, Optional.empty(), List.of(A1))),
+                lie(Promise.FRESH, "an old cut while healthy", read(3_000, Mode.REFRESH, cut(1, 1), 1_500, A2, B2)),
+                lie(Promise.DURABLE, "an acknowledged write is gone at the end", get(31_000, A1, 1, true)),
+                lie(Promise.DURABLE, "a write is lost and then overwritten", saved(800, new Version(A, 0, 2, 6), 2)),
+                lie(
+                        Promise.AVAILABLE,
+                        "another node fails a query",
+                        new Event.Join(span(12_000), 0, Optional.of("no"))),
+                lie(Promise.AVAILABLE, "cuts stall", new Event.Join(span(16_000), 5_001, Optional.empty())),
+                lie(
+                        Promise.AVAILABLE,
+                        "writes stall",
+                        new Event.Bulk(new Span(0, nanos(15_500), nanos(20_600)), 100, true)),
+                lie(Promise.NO_STALE_VOICE, "doubtful copies answer", get(21_500, A2, 2, false)),
+                lie(
+                        Promise.INDEPENDENT_SHARDS,
+                        "a whole shard waits for others",
+                        new Event.WriteAlone("writes", 503, "no metadata")),
+                lie(
+                        Promise.AT_MOST_ONCE,
+                        "a write has two numbers",
+                        get(800, new Version(B, 0, 2, DOUBTFUL_TOKEN), 3, false)),
+                lie(Promise.AT_MOST_ONCE, "a version is skipped", saved(800, new Version(A, 0, 3, 6), 4)),
+                lie(
+                        Promise.REFUSED_IS_NOT_APPLIED,
+                        "a refused write shows",
+                        get(800, new Version(A, 0, 2, REFUSED_TOKEN), 3, false)),
+                lie(
+                        Promise.CONDITIONS,
+                        "a met condition is refused",
+                        new Event.Write(span(800), A, Kind.IF_CURRENT, 6, false, new Outcome.Refused(409))),
+                lie(
+                        Promise.RISING_NUMBERS,
+                        "a number is used twice",
+                        new Event.Applied(A1.shard(), 1, nanos(305), nanos(310), nanos(310))),
+                lie(
+                        Promise.RISING_NUMBERS,
+                        "a later write has a lower number",
+                        new Event.Applied(A1.shard(), 9, nanos(800), nanos(810), nanos(810)),
+                        new Event.Applied(A1.shard(), 8, nanos(820), nanos(830), nanos(830))),
+                lie(Promise.REAL_TIME_GET, "a GET takes back what another showed", get(800, B1, 1, false)),
+                lie(
+                        Promise.REAL_TIME_GET,
+                        "a document is missing",
+                        new Event.Get(span(800), A, Optional.empty(), 0, false)),
+                lie(Promise.TRUE_AGE, "the age is too small", read(250, Mode.REFRESH, cut(0, -1), 30, A1)),
+                lie(Promise.MAX_STALENESS, "a cut is too old", read(40_000, Mode.REFRESH, cut(1, 1), 30_001, A2, B2)),
+                lie(Promise.LATEST, "latest does not wait", read(250, Mode.LATEST, cut(0, -1), 100, A1)),
+                lie(Promise.MIN_CUT, "min_cut is ignored", after(cut(0, 0), 280, Mode.MIN_CUT, cut(0, -1), A1)),
+                lie(Promise.WAIT_FOR, "wait_for does not wait", read(450, Mode.REFRESH, cut(0, 0), 200, A1, B1)),
+                lie(
+                        Promise.REPEATABLE_READ,
+                        "a transaction's cut moves",
+                        after(cut(0, 0), 450, Mode.REPEAT, cut(1, 0), A2, B1)),
+                lie(
+                        Promise.LOST_SHARD_IS_NAMED,
+                        "a partial answer",
+                        new Event.LostShardQuery(span(12_000), "left", 200, "shard 0 of left")),
+                lie(
+                        Promise.LOST_SHARD_IS_NAMED,
+                        "no name",
+                        new Event.LostShardQuery(span(12_000), "left", 503, "timed out")));
+    }
+
+    @ParameterizedTest(name = "{0}: {1}")
+    @MethodSource("lies")
+    void aLieIsCaught(Promise promise, String story, List<Event> lie) {
+        Findings findings =
+                Judge.of(Stream.concat(HONEST.stream(), lie.stream()).toList(), true);
+        assertThat(findings.broken()).as("%s%n%s", story, findings).contains(promise);
+    }
+
+    private static Arguments lie(Promise promise, String story, Event... events) {
+        return arguments(promise, story, List.of(events));
+    }
+
+    private static Event saved(long at, Version version, long count) {
+        return new Event.Write(
+                span(at), version.key(), Kind.INDEX, version.token(), false, new Outcome.Saved(version, count));
+    }
+
+    private static Event get(long at, Version version, long count, boolean last) {
+        return new Event.Get(span(at), version.key(), Optional.of(version), count, last);
+    }
+
+    /** On a connection of its own, which is numbered by the time. */
+    private static Event read(long at, Mode mode, Position cut, long ageMillis, Version... rows) {
+        return new Event.Read(span(at), nanos(at), mode, cut, ageMillis, Optional.empty(), List.of(rows));
+    }
+
+    private static Event after(Position reference, long at, Mode mode, Position cut, Version... rows) {
+        return new Event.Read(span(at), nanos(at), mode, cut, 200, Optional.of(reference), List.of(rows));
+    }
+
+    private static Position cut(long left, long right) {
+        return Position.parse("{\"left\": [%d], \"right\": [%d]}".formatted(left, right));
+    }
+
+    private static Span span(long at) {
+        return new Span(0, nanos(at), nanos(at + 10));
+    }
+
+    private static long nanos(long millis) {
+        return TimeUnit.MILLISECONDS.toNanos(millis);
+    }
+}
