@@ -80,6 +80,6 @@ These come from reading 3.3.0, except the last.
 - A voter that never returns blocks a roll call. That is promise 7's price, and `forceMembers` is the way out.
 - An old disk from a time when the group had one voter would lead alone. So would a full set of old voters, if copies that
   were removed were opened again. The owner of the copies must prevent both; the gate cannot see them.
-- Ratis lets only a member of both halves of a joint configuration stand. If every node dies in the milliseconds for which
-  one is in force, and the member being added or removed has strictly the best log, the group waits for an operator.
-  A leader never removes itself, so that the likeliest holder of the best log can always stand.
+- Ratis lets only a member of both halves of a joint configuration stand. So a leader never removes itself, and holds back
+  entries from the member being added or removed ([protocol-review.md](protocol-review.md)). If the leader is the only
+  member of both halves and loses its disk just then, the group waits for an operator.

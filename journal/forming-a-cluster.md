@@ -47,7 +47,7 @@ files untouched. The cure is to wipe the seed again and start it last. The preve
 
 **A disk from the time when a group had one voter leads alone**, since the doubtful-copy rule has nobody to wait for.
 The same holds for an index that was created on one node. A copy therefore carries a mark, `alone`, which is removed
-before a second voter is added. A marked copy of a group that has other members is set aside and rebuilt. With that
+once its log names a second voter. A marked copy of a group that has other members is set aside and rebuilt. With that
 check taken out, `FormingTest` counts 20 of its 40 acknowledged documents.
 
 ## What went wrong

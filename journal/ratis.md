@@ -43,7 +43,8 @@ before the entries in a new file are acknowledged. Every file is checked before 
 cut off. It cannot be told from a torn tail, since unsynced pages reach the disk in any order, and it need not be: the cut
 makes an older disk, and every copy starts under that suspicion. A group of one voter has nobody to fetch the rest from,
 and there a flaw in the last file loses the entries after it, with a warning in the log. A flaw elsewhere is corruption.
-Ratis's two small files, the vote and the voters, have no checksum; we notice only damage that stops them parsing.
+Ratis's two small files have no checksum. We remake the voters from a checked file of our own. In the vote we notice only
+damage that stops it parsing, and the doubtful-copy rule covers a vote that is lost.
 
 Ratis's shutdown can spin if the state machine throws during it, and after a failed sync it leaves all but the last entry
 of the batch waiting. So the machine's errors never reach Ratis, and we do not wait on an append once the copy has failed.

@@ -1,0 +1,88 @@
+# Attacking the protocols by reading them
+
+The replication, recovery, write, cut and scan protocols were read by someone who had written none of them, looking for
+a history that loses or doubles a write, gives a wrong answer, lets a stale copy speak, or leaves the cluster stuck.
+Each finding got a test, which was seen to fail before the fix. The failed attacks below are arguments, not runs.
+
+The four worst share a cause. The doubtful-copy simulation has no membership change, and the membership stories had
+no fault in the middle of a change. A model of joint configurations in that simulation is the best next test.
+
+## Found and fixed, worst first
+
+| | history | harm | test |
+| --- | --- | --- | --- |
+| 1 | A group grows from one voter. That voter is wiped, refilled from the start of the log, and restarts halfway. | Its log ends where it was the only voter, so it is trusted at once and leads with a fraction of the writes. | `HalfChangedTest.aCopyRefilled…` |
+| 2 | A disk is copied while a second copy is catching up, and restored later. | The mark `alone` was already gone, and the log still named one voter. A count gave 20 of 40 acknowledged documents. | `FormingTest.aDiskFromWhile…` |
+| 3 | The leader's disk is lost during a change of voters, and the voter on its way out has the best log. | That copy may not stand, and nobody may outvote it. No leader came in 60 s, and none ever would. | `HalfChangedTest.theLeaderIsLost…` |
+| 4 | The leader merely restarts during such a change. | The voter on its way out times out, and Ratis stops it voting. It still counted as trusted, so no roll call began. Stuck likewise. | `HalfChangedTest.theLeaderRestarts…` |
+| 5 | One byte of a name changes in Ratis's file of voters. | The copy believed in a voter that does not exist. Ratis also only logs a failure to write that file. | `DamageTest.aChangedName…` |
+| 6 | A leader that was out of reach during an accepted loss hears of the new epoch a moment before its copy closes. | It vouched for dropped numbers under the new epoch, and the ledger would keep them. | `DataServiceTest` |
+| 7 | A node comes to lead the metadata before its own catalog has caught up. | The ledger dropped the indices that the catalog lacked, so a later cut could go backwards. The test shows the dropping. | `CutServiceTest.aNewAssembler…` |
+| 8 | A write is turned away by a hand-over that then fails, or by a full queue. | The leader gave the same refusal to every resend in that term: 20 s, then a 5xx. | `GroupCopyTest.aWriteTurnedAway…` |
+| 9 | All the writes to a shard between two checkpoints fail, and the copy restarts. | They had moved its clock, which was not committed. An expired tombstone came back, on that copy only. | `GroupCopyTest.aTombstone…` |
+
+Where there was a choice:
+
+- **1.** Refusing to trust a lone voter at the gate is not enough, since Ratis elects a lone voter without sending a
+  message, and commits. Throwing away every half-filled copy at a restart would discard entries that it has acknowledged.
+  So the leader sends such an old entry with today's voters in it (`Ration`), as a snapshot already does.
+- **3.** A roll call could pass over a log that may not stand. But that log may be the only one left with a committed
+  entry, so it would trade a stall for a silent loss. Instead that follower trails the leader's disk and one follower
+  that can stand, for the round trip that a change lasts.
+- **7.** The ledger could record the catalog's version, and a new assembler wait for it. That delays cuts in a failover.
+  Instead only the pruning waits.
+
+## Open
+
+- **A loss that nobody declared has no way out.** We rolled back the disk of an index without replicas, on three real
+  nodes. Health was green, `_count` gave 48 of 60, and SQL failed with "behind the cut", because the ledger keeps the
+  higher numbers. Accepting the loss was refused, as every group had a leader. Queries came back only when new writes
+  had used those numbers again, in the same epoch. Losing two disks of three while the third lags, or damage in a lone
+  voter's last log file, should end alike. These are beyond the promises, but an operator should be able to start a new
+  epoch on a healthy index.
+
+These were not run:
+
+- A sole seed that returns with an empty disk, or one from its time alone, while every other node is down, cannot tell.
+- Accepting a loss of metadata can set the ledger back. Cut ids are then used again, and a node that stayed up ignores new
+  cuts until their ids pass the ones it holds, or those are ten minutes old.
+- A copy that the scrubber finds damaged gives up its log as well. That counts as the one lost disk.
+- A pledge is not stored. If a copy is wiped just after winning a roll call, its term can be chosen again, and a disk
+  copied in that very moment would hold a different entry under the same term and index.
+- The data folder's own name in its parent is never synced. A journalling file system commits it with the first sync inside.
+
+## Attacks that failed
+
+| attack | why it fails |
+| --- | --- |
+| A vote is forgotten, as Ratis does not sync the folder after renaming its file | The marker commits without that copy, so the candidate either blocks it or lacks it. |
+| A killed process leaves entries unsynced, acknowledges them after its restart, and then the power goes | Opening syncs the last log file, and earlier ones were synced when they were closed. |
+| The log is dropped past what the shards have on disk | Shards commit, then the checkpoint is synced with its folder, and only then does `durable` move. |
+| A crash between the steps of installing a snapshot | Either folder alone opens, and a log that has been overtaken is dropped at opening. |
+| Parts of two large entries are joined across a change of leader | A leader starts with a first part, and each part names its term. |
+| A resend reaches an older leader after a newer one took the write | The newer one was ready, so the older term can commit nothing more. |
+| A refusal with a 4xx follows an attempt that may yet arrive | After one unanswered attempt, refusals are retried and end in a 5xx. |
+| A document that makes every copy throw at the same entry | Long terms, deep nesting and half surrogates are refused first, by the bytes and the mapping alone. |
+| A deposed leader reveals a write that a cut lacks | Its successor had applied that write before it vouched for any instant, and it cannot itself pass the term check. |
+| Raising a number to the ledger's tears the cut | That write was committed by an earlier instant, so its causes had been revealed by the later one. |
+| A merge slips into a commit and drops a row that a reader needs | The commit's floor is read when its segments are fixed, and a merge drops only what a flushed write superseded. |
+| An old row shows through after its tombstone is merged away | The row is still marked as superseded. |
+| A hedge and its rival both deliver | Taking a page closes every request that covers a cursor which it moved. |
+| A key batch means different keys on two copies | The order of the keys travels with them. |
+| A sort bound from an abandoned request drops rows | The better rows exist at the cut, and whoever takes over their shards delivers them. |
+| The transport delivers a request twice | It never resends, and a broken connection fails its calls. |
+
+## The known traps, and their tests
+
+| trap | test |
+| --- | --- |
+| A leader that wakes passes a read check that needs no quorum | `ReplicationTest.aLeaderThatIsCutOff…`, `TermChecksTest`, the planted `NO_LEADERSHIP_CHECK` in `CutSimulationTest` |
+| A leader's match index survives a follower's rollback | `DoubtfulDiskTest.aFollowerReturnsEmptyAndThenOld…`, `DoubtSimulationTest` |
+| A commit needs its side table, tombstones and floor | `ShardPropertyTest`. Of its 12 seeds, 11 fail if the floor is not read back, and all if the rewind is off by one |
+| A resent write is applied twice | `ResendSimulationTest`, `MetadataMachineTest` |
+| A write is revealed before that is recorded, or numbered before it is applied | `CutSimulationTest`, `ResendSimulationTest` |
+| A mapping change is not in the shard's log | `GroupCopyTest.aWriteIsParsedBy…` (new) |
+| A recreated index or an accepted loss reuses numbers; a missing shard reads as -1 | `ReusedNumbersTest`, `DataServiceTest` (both new) |
+| Cuts over different indices are merged | `CutServiceTest.aLostShardAges…`, `CutSimulationTest` |
+| The parser misreads `$1` or `a * 1.5::integer` | the golden files `workload.txt` and `syntax.txt` |
+| Lucene exhausts the memory maps | `ShardLifeTest.aShardThatIsFlushedOften…` (new): at most 10 maps after 60 flushes, and 60 without merges |
