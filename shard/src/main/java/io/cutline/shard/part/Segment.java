@@ -31,6 +31,7 @@ public final class Segment extends Part {
     private final SegmentReader reader;
     private final int rows;
     private final Codes seqNos;
+    private final IdFilter idFilter;
     private final TermsEnum ids;
     private PostingsEnum idPostings;
 
@@ -40,6 +41,7 @@ public final class Segment extends Part {
         this.rows = Math.min(
                 reader.maxDoc(),
                 DocValues.getNumeric(reader, SegmentLayout.DELETED_AT).nextDoc());
+        this.idFilter = new IdFilter(reader.terms(SegmentLayout.ID));
         this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
@@ -89,7 +91,7 @@ public final class Segment extends Part {
 
     @Override
     public Newest newest(BytesRef id) throws IOException {
-        if (!ids.seekExact(id)) {
+        if (!idFilter.mayContain(id) || !ids.seekExact(id)) {
             return null;
         }
         idPostings = ids.postings(idPostings, PostingsEnum.NONE);
