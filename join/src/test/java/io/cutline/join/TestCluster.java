@@ -98,7 +98,7 @@ final class TestCluster implements AutoCloseable {
         for (int shard = 0; shard < settings.shards(); shard++) {
             for (String node : index.groupOf(shard).members()) {
                 Path path = Files.createDirectories(folder.resolve(node + "-" + name + "-" + shard));
-                var own = new ShardStore.Settings(uuid, shard, maxTerms);
+                var own = new ShardStore.Settings(uuid, shard / 2, shard, maxTerms);
                 Shard copy = nodes.get(node).store().open(path, own, _ -> {});
                 copy.lease("test", -1, Duration.ofHours(1));
                 shards.put(new Place(node, uuid, shard), copy);

@@ -4,6 +4,9 @@ package io.cutline.shard;
 public interface ShardReader extends AutoCloseable {
     int shard();
 
+    /** As in {@link ShardStore.Settings}. */
+    int group();
+
     long seqNo();
 
     @Override

@@ -7,7 +7,8 @@ import java.util.function.Consumer;
 
 /** What the shards on one node share: key dictionaries, a memory budget, and the threads that flush and merge. */
 public interface ShardStore extends AutoCloseable {
-    record Settings(UUID index, int shard, int maxTermsCount) {}
+    /** @param group is the same for shards that a node holds, and is asked to scan, together */
+    record Settings(UUID index, int group, int shard, int maxTermsCount) {}
 
     /**
      * Opens the shard in a folder, or creates it where the folder has no commit. Checks every checksum first.

@@ -98,7 +98,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         Consumer<Throwable> failed = cause -> onFailure.accept(asCopyFailure(cause));
         IndexSettings settings = index.settings();
         GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
-                shardFolder, new ShardStore.Settings(index.uuid(), shard, settings.maxTermsCount()), failed::accept);
+                shardFolder,
+                new ShardStore.Settings(index.uuid(), group.firstShard(), shard, settings.maxTermsCount()),
+                failed::accept);
         Timeline timeline = new Timeline(holds);
         GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
         try {

@@ -90,7 +90,7 @@ public final class GroupCopy implements Replica {
     }
 
     boolean isReadable() {
-        RaftCopy.Role role = raft.status().role();
+        RaftCopy.Role role = raft.role();
         return role == RaftCopy.Role.FOLLOWER || role == RaftCopy.Role.LEADER;
     }
 

@@ -24,6 +24,9 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
     record Status(
             Role role, long term, Optional<String> leader, List<String> members, long appliedIndex, long commitIndex) {}
 
+    /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
+    Role role();
+
     /**
      * On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters, one at a
      * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is

@@ -126,6 +126,12 @@ final class RatisCopy implements RaftCopy, LogView {
                 ratis.commitIndex());
     }
 
+    @Override
+    public Role role() {
+        RatisRun ratis = run;
+        return role(ratis, ratis.term());
+    }
+
     private Role role(RatisRun ratis, long term) {
         if (stopped.get()) {
             return Role.FAILED;

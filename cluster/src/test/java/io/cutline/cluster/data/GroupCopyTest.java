@@ -50,7 +50,7 @@ class GroupCopyTest {
         machine = new GroupMachine(
                 folder,
                 GROUP,
-                (path, shard) -> store.open(path, new ShardStore.Settings(new UUID(0, 2), shard, 100), _ -> {}),
+                (path, shard) -> store.open(path, new ShardStore.Settings(new UUID(0, 2), 0, shard, 100), _ -> {}),
                 timeline);
     }
 

@@ -48,7 +48,7 @@ final class Groups {
 
     /** The group of each row, which is made if it is new. */
     int[] of(Batch keys) {
-        return keyWidth == 0 ? new int[keys.rows()] : index.add(keys);
+        return keyWidth == 0 ? new int[keys.rows()] : Repeats.numbers(keys, index::add);
     }
 
     /** As {@link #of}, for rows that begin with their keys. */

@@ -142,7 +142,7 @@ public final class JoinTable implements Table {
 
     /** For each of these keys, the first row that has it, or -1. */
     int[] firstMatches(Batch keys) {
-        int[] matches = index().find(keys);
+        int[] matches = Repeats.numbers(keys, index()::find);
         int[] first = chains.first();
         for (int i = 0; i < matches.length; i++) {
             matches[i] = matches[i] < 0 ? -1 : first[matches[i]];

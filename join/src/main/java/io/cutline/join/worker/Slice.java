@@ -19,23 +19,51 @@ record Slice(List<Readers.Position> shards) {
      */
     record Outcome(List<Batch> rows, List<Readers.Position> rest, long docsVisited, boolean overflowed) {}
 
-    /** Few slices, since shards that are scanned together share their aggregation and their sort. */
+    /**
+     * Few slices, since shards that are scanned together share their aggregation and their sort. A group stays whole, or is cut
+     * in halves and so on, so that the store sees the same sets of shards again and can keep projections of them.
+     */
     static List<Slice> of(List<Readers.Position> positions, int leastSlices) {
         int mostShards = Math.ceilDiv(positions.size(), leastSlices);
         List<Slice> slices = new ArrayList<>();
-        long documents = 0;
-        for (Readers.Position position : positions) {
-            documents += position.documents();
-            if (slices.isEmpty()
-                    || documents > MOST_DOCUMENTS
-                    || slices.getLast().shards().size() == mostShards
-                    || slices.getLast().batch() != position.cursor().batch()) {
-                slices.add(new Slice(new ArrayList<>()));
-                documents = position.documents();
+        int from = 0;
+        for (int to = 1; to <= positions.size(); to++) {
+            if (to == positions.size() || !belongTogether(positions.get(from), positions.get(to))) {
+                new Slice(positions.subList(from, to)).addTo(slices, mostShards);
+                from = to;
             }
-            slices.getLast().shards().add(position);
         }
         return slices;
+    }
+
+    private static boolean belongTogether(Readers.Position one, Readers.Position other) {
+        return one.reader().group() == other.reader().group()
+                && one.cursor().batch() == other.cursor().batch();
+    }
+
+    private void addTo(List<Slice> slices, int mostShards) {
+        if (shards.size() > 1 && !fits(mostShards)) {
+            new Slice(shards.subList(0, shards.size() / 2)).addTo(slices, mostShards);
+            new Slice(shards.subList(shards.size() / 2, shards.size())).addTo(slices, mostShards);
+            return;
+        }
+        if (!slices.isEmpty() && slices.getLast().batch() == batch()) {
+            Slice both = new Slice(new ArrayList<>(slices.getLast().shards()));
+            both.shards().addAll(shards);
+            if (both.fits(mostShards)) {
+                slices.set(slices.size() - 1, both);
+                return;
+            }
+        }
+        slices.add(this);
+    }
+
+    private boolean fits(int mostShards) {
+        return shards.size() <= mostShards && documents() <= MOST_DOCUMENTS;
+    }
+
+    private long documents() {
+        return shards.stream().mapToLong(Readers.Position::documents).sum();
     }
 
     private int batch() {
@@ -47,10 +75,7 @@ record Slice(List<Readers.Position> shards) {
     }
 
     Sample sample(Scanner scanner) {
-        return Sample.take(
-                scanner,
-                readers(),
-                shards.stream().mapToLong(Readers.Position::documents).sum());
+        return Sample.take(scanner, readers(), documents());
     }
 
     /** Leaves the context's memory charged for the rows. */

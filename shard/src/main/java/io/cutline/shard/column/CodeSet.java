@@ -59,7 +59,7 @@ public final class CodeSet {
     }
 
     /** Each code once, in no particular order. */
-    long get(int place) {
+    public long get(int place) {
         return codes[place];
     }
 

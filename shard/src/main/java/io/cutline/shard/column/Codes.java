@@ -101,7 +101,7 @@ public final class Codes {
         return low;
     }
 
-    long bytes() {
+    public long bytes() {
         return 160 + (narrow != null ? 4L * narrow.length : 8L * wide.length) + 24L * mins.length;
     }
 
@@ -150,6 +150,22 @@ public final class Codes {
             maxes[block] = Math.max(maxes[block], code);
             min = Math.min(min, code);
             max = Math.max(max, code);
+        }
+
+        /** Adds a boxed value or NULL. False if it is a keyword for which the dictionary has no room. */
+        public boolean addValue(Object value) {
+            switch (value) {
+                case null -> addNull();
+                case String keyword -> {
+                    int code = dictionary.intern(keyword);
+                    if (code == Dictionary.NONE) {
+                        return false;
+                    }
+                    add(code);
+                }
+                default -> add(Coding.of(value));
+            }
+            return true;
         }
 
         public void addNull() {

@@ -24,6 +24,7 @@ public final class ColumnCache {
     private final long dictionaryBudgetBytes;
     private final AtomicLong dictionaryRoomBytes;
     private final AtomicLong columnBytes = new AtomicLong();
+    private final AtomicLong projectionBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
     private final ReentrantLock trimming = new ReentrantLock();
@@ -65,7 +66,17 @@ public final class ColumnCache {
     }
 
     public long bytes() {
-        return columnBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
+        return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
+    }
+
+    /** Projections take only what is free, and at most half of the budget. Columns may then be evicted in their favour. */
+    public long roomForProjections() {
+        return Math.min(budgetBytes - bytes(), budgetBytes / 2 - projectionBytes.get());
+    }
+
+    public void chargeProjections(long moreBytes) {
+        projectionBytes.addAndGet(moreBytes);
+        trim();
     }
 
     /** Lets a second pass. */
@@ -75,7 +86,7 @@ public final class ColumnCache {
         }
     }
 
-    long tick() {
+    public long tick() {
         return tick.get();
     }
 

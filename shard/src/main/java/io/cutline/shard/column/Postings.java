@@ -119,12 +119,12 @@ public final class Postings {
         }
     }
 
-    long bytes() {
+    public long bytes() {
         return keys.bytes() + 4L * (table.length + firstRows.length + lengths.length + nextRows.length);
     }
 
     /** Follows a column as it grows, for one thread at a time. */
-    static final class Builder {
+    public static final class Builder {
         private final Codes.Builder keys;
         private int rows;
         private int[] table = new int[16];
@@ -133,11 +133,11 @@ public final class Postings {
         private int[] lengths = {};
         private int[] nextRows = {};
 
-        Builder(Dictionary dictionary) {
+        public Builder(Dictionary dictionary) {
             keys = new Codes.Builder(16, dictionary);
         }
 
-        Postings catchUp(Codes column) {
+        public Postings catchUp(Codes column) {
             if (nextRows.length < column.size()) {
                 nextRows = Arrays.copyOf(nextRows, Math.max(column.size(), rows + rows / 2));
             }

@@ -37,7 +37,7 @@ public final class SharedField {
     }
 
     /** Null unless the column is text. */
-    Dictionary dictionary() {
+    public Dictionary dictionary() {
         return dictionary;
     }
 

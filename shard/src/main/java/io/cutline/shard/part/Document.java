@@ -1,5 +1,6 @@
 package io.cutline.shard.part;
 
+import io.cutline.core.data.Mapping;
 import io.cutline.shard.Version;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -84,6 +85,15 @@ public final class Document {
 
     BytesRef source() {
         return cell(SOURCE);
+    }
+
+    /** -1 if the mapping lacks the column. */
+    static int position(Mapping mapping, String column) {
+        int position = mapping.fields().size() - 1;
+        while (position >= 0 && !mapping.fields().get(position).name().equals(column)) {
+            position--;
+        }
+        return position;
     }
 
     /** Null if the document lacks it, as it does any position outside its mapping. */

@@ -6,15 +6,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A shard's parts at some moment, read as of a number that they had reached. */
 public final class PartsReader implements ShardReader {
-    private final int shard;
+    private final LiveShard source;
     private final long seqNo;
     private final List<Part> parts;
     private final Runnable release;
     private final AtomicBoolean closed = new AtomicBoolean();
 
     /** @param release lets go of the segments' files */
-    public PartsReader(int shard, long seqNo, List<Part> parts, Runnable release) {
-        this.shard = shard;
+    public PartsReader(LiveShard source, long seqNo, List<Part> parts, Runnable release) {
+        this.source = source;
         this.seqNo = seqNo;
         this.parts = parts;
         this.release = release;
@@ -23,14 +23,23 @@ public final class PartsReader implements ShardReader {
     /** Oldest first. */
     public List<Part> parts() {
         if (closed.get()) {
-            throw new IllegalStateException("the reader of shard %d at %d is closed".formatted(shard, seqNo));
+            throw new IllegalStateException("the reader of shard %d at %d is closed".formatted(shard(), seqNo));
         }
         return parts;
     }
 
     @Override
     public int shard() {
-        return shard;
+        return source.settings().shard();
+    }
+
+    @Override
+    public int group() {
+        return source.settings().group();
+    }
+
+    public LiveShard source() {
+        return source;
     }
 
     @Override

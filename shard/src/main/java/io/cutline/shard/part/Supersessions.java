@@ -36,6 +36,12 @@ public final class Supersessions {
         count++;
     }
 
+    /** A row that is not marked is visible at every number. */
+    public boolean isMarked(int row) {
+        long[] bits = marks.bits();
+        return row >>> 6 < bits.length && (bits[row >>> 6] >>> row & 1) != 0;
+    }
+
     public boolean isVisible(int row, long seqNo) {
         return isVisible(marks, row, seqNo);
     }

@@ -5,9 +5,7 @@ import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.column.Codes;
-import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -152,7 +150,7 @@ public final class Tail extends Part {
     @Override
     public boolean hasTerms(String column) {
         Mapping known = mapping;
-        int position = position(known, column);
+        int position = Document.position(known, column);
         return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
     }
 
@@ -166,16 +164,8 @@ public final class Tail extends Part {
     boolean loadField(Column column, int size, Codes.Builder into) {
         IntFunction<Object> values = values(column.name());
         for (int row = into.size(); row < size; row++) {
-            switch (values.apply(row)) {
-                case null -> into.addNull();
-                case String keyword -> {
-                    int code = into.dictionary().intern(keyword);
-                    if (code == Dictionary.NONE) {
-                        return false;
-                    }
-                    into.add(code);
-                }
-                case Object value -> into.add(Coding.of(value));
+            if (!into.addValue(values.apply(row))) {
+                return false;
             }
         }
         return true;
@@ -184,19 +174,11 @@ public final class Tail extends Part {
     /** The column's value by row, for the rows there are now. */
     private IntFunction<Object> values(String column) {
         Document[] known = documents;
-        int position = position(mapping, column);
+        int position = Document.position(mapping, column);
         return isId(column) ? row -> known[row].id() : row -> known[row].value(position);
     }
 
     private static boolean isId(String column) {
         return column.equals(Column.ID.name());
-    }
-
-    private static int position(Mapping mapping, String column) {
-        int position = mapping.fields().size() - 1;
-        while (position >= 0 && !mapping.fields().get(position).name().equals(column)) {
-            position--;
-        }
-        return position;
     }
 }

@@ -8,6 +8,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ final class BatchBuilder {
         return rows;
     }
 
-    void add(Slice slice, int[] picked, int count) {
+    void add(RowValues slice, int[] picked, int count) {
         for (Gatherer column : columns) {
             column.add(slice, picked, count, rows);
         }
@@ -54,7 +55,7 @@ final class BatchBuilder {
         private Object[] strings = {};
         private final BitSet nulls = new BitSet();
         /** The slice's codes are held, or a cache that is too small would build them again for every run of rows. */
-        private Slice current;
+        private RowValues current;
 
         private Codes source;
 
@@ -63,7 +64,7 @@ final class BatchBuilder {
             this.type = field.column().type();
         }
 
-        void add(Slice slice, int[] picked, int count, int offset) {
+        void add(RowValues slice, int[] picked, int count, int offset) {
             if (!slice.equals(current)) {
                 current = slice;
                 source = slice.codes(field);

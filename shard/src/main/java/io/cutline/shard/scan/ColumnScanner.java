@@ -3,26 +3,42 @@ package io.cutline.shard.scan;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.Projections;
+import io.cutline.shard.projection.RunReader;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** A scan spec, with its filter split and its term lists looked up once for all of a node's shards. */
 public final class ColumnScanner implements Scanner {
+    /** A sort can stop early in the shards' own parts. That beats looking up more keys than this for each shard. */
+    private static final int SORTED_KEYS_PER_SHARD = 128;
+
+    private final ScanSpec spec;
+    private final Projections projections;
     private final IntFunction<SharedField> fields;
     private final Filter filter;
     private final List<SharedField> output;
 
     /** @param sharedFields gives the node's field for a column of the spec's index */
-    public ColumnScanner(ScanSpec spec, Function<Column, SharedField> sharedFields) {
+    public ColumnScanner(ScanSpec spec, Function<Column, SharedField> sharedFields, Projections projections) {
+        this.spec = spec;
+        this.projections = projections;
         this.fields = position -> sharedFields.apply(spec.columns().get(position));
         this.filter = Filter.of(spec, fields);
         this.output = spec.output().stream().map(fields::apply).toList();
@@ -37,16 +53,80 @@ public final class ColumnScanner implements Scanner {
 
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
-        List<Slice> slices = Slice.of(readers);
-        SharedField sorted = first.map(key -> fields.apply(key.column())).orElse(null);
         // The codes of text say nothing of its order.
-        if (sorted == null || sorted.column().type() == Type.TEXT) {
+        Optional<SortKey> sort =
+                first.filter(key -> spec.columns().get(key.column()).type() != Type.TEXT);
+        Optional<KeyedScan> keyed =
+                readers.isEmpty() ? Optional.empty() : KeyedScan.of(filter, readers.getFirst(), fields);
+        if (keyed.isEmpty()) {
+            return scanParts(readers, sort, sink);
+        }
+        KeyedScan scan = keyed.get();
+        Set<SharedField> needed = fieldsRead(sort);
+        List<RunReader> runs = new ArrayList<>();
+        List<ShardReader> rest = new ArrayList<>();
+        for (List<PartsReader> group : byGroup(readers)) {
+            List<RunReader> found = projected(group, scan, needed, sort.isPresent());
+            runs.addAll(found);
+            rest.addAll(found.isEmpty() ? group : List.of());
+        }
+        boolean more = sort.isPresent() ? bestOfRuns(scan, runs, sort.get(), sink) : allOfRuns(scan, runs, sink);
+        return scan.visited() + (more && !rest.isEmpty() ? scanParts(rest, sort, sink) : 0);
+    }
+
+    private Set<SharedField> fieldsRead(Optional<SortKey> sort) {
+        Set<SharedField> read = new HashSet<>(output);
+        Exprs.columns(spec.filter()).stream().forEach(column -> read.add(fields.apply(column)));
+        spec.terms().forEach(terms -> read.add(fields.apply(terms.column())));
+        sort.ifPresent(key -> read.add(fields.apply(key.column())));
+        return read;
+    }
+
+    private static Collection<List<PartsReader>> byGroup(List<ShardReader> readers) {
+        Map<Integer, List<PartsReader>> groups = new LinkedHashMap<>();
+        for (ShardReader reader : readers) {
+            groups.computeIfAbsent(reader.group(), _ -> new ArrayList<>()).add((PartsReader) reader);
+        }
+        return groups.values();
+    }
+
+    /** Empty if the group is to be read from its parts. */
+    private List<RunReader> projected(
+            List<PartsReader> group, KeyedScan scan, Set<SharedField> needed, boolean sorted) {
+        if (sorted && scan.keys().values().size() > SORTED_KEYS_PER_SHARD * group.size()) {
+            return List.of();
+        }
+        List<RunReader> runs = projections.read(group, scan.keys().field(), needed);
+        return runs.stream().allMatch(scan::canRead) ? runs : List.of();
+    }
+
+    private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {
+        BatchBuilder page = new BatchBuilder(output);
+        for (RunReader run : runs) {
+            boolean more = scan.all(run, (rows, count) -> {
+                page.add(run, rows, count);
+                return page.rows() + Scan.RUN_ROWS <= Batch.TARGET_ROWS || sink.accept(page.build());
+            });
+            if (!more) {
+                return false;
+            }
+        }
+        return page.rows() == 0 || sink.accept(page.build());
+    }
+
+    private boolean bestOfRuns(KeyedScan scan, List<RunReader> runs, SortKey key, Rows sink) {
+        return new BestRuns(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output), sink)
+                .run(runs);
+    }
+
+    private long scanParts(List<ShardReader> readers, Optional<SortKey> sort, Rows sink) {
+        List<Slice> slices = Slice.of(readers);
+        if (sort.isEmpty()) {
             return inOrder(slices, (rows, _) -> sink.accept(rows));
         }
         Scan scan = new Scan(filter, fields);
-        Ranking ranking = new Ranking(
-                first.orElseThrow().descending(), first.orElseThrow().nullsFirst());
-        new BestFirst(scan, sorted, ranking, new BatchBuilder(output), sink).run(slices);
+        SortKey key = sort.get();
+        new BestFirst(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output), sink).run(slices);
         return scan.visited();
     }
 

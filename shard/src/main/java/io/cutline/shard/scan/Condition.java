@@ -1,7 +1,7 @@
 package io.cutline.shard.scan;
 
 /** One conjunct of a filter, on one column. It never fails, so it may be tested on any row, visible or not. */
-sealed interface Condition permits InRange, InList, Sifted, IsNull, HasWords {
+sealed interface Condition permits CodeCondition, Sifted, HasWords {
     /** Null if no row of the slice can pass. */
     RowTest bind(Slice slice);
 

@@ -8,7 +8,7 @@ import io.cutline.shard.column.SharedField;
 import java.util.Set;
 
 /** A column has one of some values or, if negated, has a value that is none of them. */
-record InList(SharedField field, WantedCodes values, boolean negated) implements Condition {
+record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice) {
         if (!negated && field.column().equals(Column.ID)) {
@@ -19,11 +19,17 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
             Set<String> strings = values.strings();
             return RowTest.onText(slice, field, value -> value != null && strings.contains(value) != negated);
         }
-        CodeSet set = values.in(codes.dictionary());
         if (negated) {
-            return (rows, count) -> keep(codes, set, rows, count);
+            return on(codes);
         }
+        CodeSet set = values.in(codes.dictionary());
         return set.mayOverlap(codes.min(), codes.max()) ? new Member(this, slice, codes, set) : null;
+    }
+
+    @Override
+    public RowTest on(Codes codes) {
+        CodeSet set = values.in(codes.dictionary());
+        return (rows, count) -> keep(codes, set, rows, count);
     }
 
     private int keep(Codes codes, CodeSet set, int[] rows, int count) {

@@ -4,10 +4,14 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
 /** A column that is not text has a code from {@code low} to {@code high}, inclusive. */
-record InRange(SharedField field, long low, long high) implements Condition {
+record InRange(SharedField field, long low, long high) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice) {
-        Codes codes = slice.codes(field);
+        return on(slice.codes(field));
+    }
+
+    @Override
+    public RowTest on(Codes codes) {
         if (low > high || codes.max() < low || codes.min() > high) {
             return null;
         }

@@ -4,13 +4,18 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
 /** A column is NULL, or is not. */
-record IsNull(SharedField field, boolean wanted) implements Condition {
+record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
     public RowTest bind(Slice slice) {
         Codes codes = slice.codes(field);
         if (codes == null) {
             return RowTest.onText(slice, field, value -> (value == null) == wanted);
         }
+        return on(codes);
+    }
+
+    @Override
+    public RowTest on(Codes codes) {
         if (wanted && !codes.hasNulls()) {
             return null;
         }

@@ -1,10 +1,15 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.expr.SortKey;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
 
 /** Orders codes for a sort key, so that a higher rank comes earlier in the answer. Ranks of unequal values may tie. */
 record Ranking(boolean descending, boolean nullsFirst) {
+    static Ranking of(SortKey key) {
+        return new Ranking(key.descending(), key.nullsFirst());
+    }
+
     long ofRow(Codes codes, int row) {
         if (codes.isNull(row)) {
             return nullsFirst ? Long.MAX_VALUE : Long.MIN_VALUE;

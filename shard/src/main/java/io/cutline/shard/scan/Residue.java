@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -20,7 +21,7 @@ final class Residue {
     }
 
     /** Keeps, in place, the rows that pass, and counts them. */
-    int keep(Slice slice, int[] rows, int count) {
+    int keep(RowValues slice, int[] rows, int count) {
         inputs.add(slice, rows, count);
         int[] passed = new int[count];
         int kept = evaluator.select(inputs.build(), passed);

@@ -3,6 +3,7 @@ package io.cutline.shard.scan;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The rows of a part from {@code from} up to {@code to}, as a reader at {@code seqNo} sees them. */
-record Slice(Part part, int from, int to, long seqNo) {
+record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     /** Adds the reader's slices that hold rows above {@code afterSeqNo}, in order. */
     static void addAll(ShardReader reader, long afterSeqNo, List<Slice> into) {
         for (Part part : ((PartsReader) reader).parts()) {
@@ -35,13 +36,13 @@ record Slice(Part part, int from, int to, long seqNo) {
         return to - from;
     }
 
-    /** Null for text that has no codes here. */
-    Codes codes(SharedField field) {
+    @Override
+    public Codes codes(SharedField field) {
         return part.columns().get(field).codes(to);
     }
 
-    /** Reads a text column without codes, for rows that rise. */
-    void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
+    @Override
+    public void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
         try {
             part.readText(field.column().name(), rows, count, into, offset);
         } catch (IOException e) {

@@ -8,6 +8,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.document.Patch;
+import io.cutline.shard.part.Change;
 import io.cutline.shard.part.Document;
 import io.cutline.shard.part.Newest;
 import java.io.IOException;
@@ -19,12 +20,18 @@ final class EntryApplier {
     private final DocumentParser parser;
     private final long term;
     private Progress progress;
+    private Change lastChange;
 
-    EntryApplier(View view, DocumentParser parser, Progress before, Shard.Stamp stamp) {
+    EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
         this.progress = before.entering(stamp);
+        this.lastChange = lastChange;
+    }
+
+    Change lastChange() {
+        return lastChange;
     }
 
     Progress progress() {
@@ -78,6 +85,7 @@ final class EntryApplier {
         Version version = supersede(old, -1);
         view.openTail()
                 .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
+        link(old, null);
         return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
     }
 
@@ -85,7 +93,9 @@ final class EntryApplier {
         Object[] values = parser.parse(source);
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1);
-        view.openTail().add(new Document(id, version, source, values), parser.mapping());
+        Document document = new Document(id, version, source, values);
+        view.openTail().add(document, parser.mapping());
+        link(old, document);
         return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
     }
 
@@ -97,6 +107,11 @@ final class EntryApplier {
         }
         return new Version(
                 progress.maxSeqNo(), term, old == null ? 1 : old.version().number() + 1);
+    }
+
+    private void link(Newest old, Document added) {
+        long superseded = old instanceof Newest.Row ? old.version().seqNo() : Change.NO_ROW;
+        lastChange = lastChange.then(superseded, added, parser.mapping());
     }
 
     private static void check(String id, Newest old, Optional<Write.Expected> condition) {

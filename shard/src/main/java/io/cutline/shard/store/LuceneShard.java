@@ -6,6 +6,8 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.part.Change;
+import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
@@ -26,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One copy of a shard. It decides when to flush and merge, and after any failure it refuses all further work. */
-final class LuceneShard implements Shard {
+final class LuceneShard implements Shard, LiveShard {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShard.class);
     /** Two, so that small merges go on beside a long one. */
     private static final int MERGES_AT_ONCE = 2;
@@ -117,7 +119,7 @@ final class LuceneShard implements Shard {
             return new Opened.Expired(floor);
         }
         View acquired = view.orElseThrow();
-        return new Opened.Ready(new PartsReader(settings.shard(), seqNo, acquired.parts(), () -> release(acquired)));
+        return new Opened.Ready(new PartsReader(this, seqNo, acquired.parts(), () -> release(acquired)));
     }
 
     /** The last reader of an old view unmaps and deletes its files, which a query should not wait for. */
@@ -165,11 +167,18 @@ final class LuceneShard implements Shard {
         }
     }
 
-    boolean isClosed() {
+    @Override
+    public Change lastChange() {
+        return state.lastChange();
+    }
+
+    @Override
+    public boolean isClosed() {
         return closed;
     }
 
-    ShardStore.Settings settings() {
+    @Override
+    public ShardStore.Settings settings() {
         return settings;
     }
 

@@ -6,6 +6,7 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ColumnScanner;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -28,6 +30,8 @@ public final class LuceneShardStore implements ShardStore {
     private final Workshop workshop;
     private final IOFunction<Path, Directory> disk;
     private final Background background;
+    private final Projections projections;
+    private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
 
@@ -43,6 +47,7 @@ public final class LuceneShardStore implements ShardStore {
     LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
         this.workshop = new Workshop(
                 limits, new ColumnCache(limits.columnBytes()), new TailMemory(limits), nanoTime, background);
+        this.projections = new Projections(workshop.cache());
         this.disk = disk;
         this.background = background;
         background.everySecond(this::tick);
@@ -78,7 +83,7 @@ public final class LuceneShardStore implements ShardStore {
                         "a filter has ", terms.values().size(), " terms, and the index's max_terms_count is ", cap);
             }
         }
-        return new ColumnScanner(spec, column -> workshop.cache().field(index, column));
+        return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
     }
 
     @Override
@@ -87,9 +92,14 @@ public final class LuceneShardStore implements ShardStore {
         background.close();
     }
 
-    /** What column arrays, postings and dictionaries take now. */
+    /** What column arrays, postings, projections and dictionaries take now. */
     public long cachedBytes() {
         return workshop.cache().bytes();
+    }
+
+    /** How often a group of shards has been read from a projection. */
+    public long projectedScans() {
+        return projections.scansServed();
     }
 
     private synchronized void register(LuceneShard shard) {
@@ -111,5 +121,16 @@ public final class LuceneShardStore implements ShardStore {
         forgetClosed();
         shards.forEach(LuceneShard::tick);
         workshop.cache().advance();
+        if (maintaining.compareAndSet(false, true)) {
+            background.merge(this::maintainProjections);
+        }
+    }
+
+    private void maintainProjections() {
+        try {
+            projections.maintain();
+        } finally {
+            maintaining.set(false);
+        }
     }
 }

@@ -7,6 +7,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.document.DocumentParser;
+import io.cutline.shard.part.Change;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.Segment;
@@ -27,6 +28,7 @@ final class ShardState {
     private DocumentParser parser = new DocumentParser(Mapping.EMPTY);
     private volatile View view;
     private volatile Progress progress;
+    private volatile Change lastChange;
     private volatile boolean closed;
 
     /** Tails that take no more writes, and where the shard stood after the last of them. */
@@ -37,6 +39,11 @@ final class ShardState {
         this.cache = cache;
         this.view = new View(lucene, segments, List.of(new Tail(cache, shard)));
         this.progress = progress;
+        this.lastChange = Change.through(progress.maxSeqNo());
+    }
+
+    Change lastChange() {
+        return lastChange;
     }
 
     Progress progress() {
@@ -56,7 +63,7 @@ final class ShardState {
         if (!mapping.equals(parser.mapping())) {
             parser = new DocumentParser(mapping);
         }
-        EntryApplier applier = new EntryApplier(view, parser, progress, stamp);
+        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp);
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {
             for (Write write : writes) {
@@ -69,6 +76,7 @@ final class ShardState {
             }
         }
         progress = applier.progress();
+        lastChange = applier.lastChange();
         return results;
     }
 

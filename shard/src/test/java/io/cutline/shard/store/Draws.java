@@ -84,6 +84,16 @@ final class Draws {
                 IntStream.range(0, COLUMNS.size()).boxed().toList());
     }
 
+    /** As {@link #spec}, with one more list, on a column of many values. */
+    ScanSpec keyedSpec() {
+        ScanSpec spec = spec();
+        int position = pick(List.of(2, 3, 4, 4, 5, 8, 10));
+        List<ScanSpec.Terms> terms = Stream.concat(
+                        Stream.of(terms(position)), spec.terms().stream().skip(1))
+                .toList();
+        return new ScanSpec(COLUMNS, spec.filter(), terms, spec.output());
+    }
+
     SortKey sortKey() {
         return new SortKey(random.nextInt(COLUMNS.size()), random.nextBoolean(), random.nextBoolean());
     }
@@ -124,7 +134,10 @@ final class Draws {
     }
 
     private ScanSpec.Terms terms() {
-        int position = random.nextInt(COLUMNS.size());
+        return terms(random.nextInt(COLUMNS.size()));
+    }
+
+    private ScanSpec.Terms terms(int position) {
         Column column = COLUMNS.get(position);
         List<Object> values = Stream.generate(() -> value(column))
                 .limit(random.nextInt(1 << random.nextInt(1, 9)))

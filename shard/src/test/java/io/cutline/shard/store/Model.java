@@ -22,7 +22,6 @@ import java.util.Optional;
 /** A shard the plain way: every version ever written, in a list. A source that mentions "bad" is refused. */
 final class Model {
     static final ObjectMapper JSON = new ObjectMapper();
-    static final int SHARD = 3;
     private static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
     /** {@code source} is null for a delete. */
@@ -30,7 +29,12 @@ final class Model {
 
     private final List<State> history = new ArrayList<>();
     private final Map<String, State> newest = new HashMap<>();
+    private final int shard;
     private long clockMillis;
+
+    Model(int shard) {
+        this.shard = shard;
+    }
 
     long maxSeqNo() {
         return history.size() - 1L;
@@ -137,9 +141,9 @@ final class Model {
         return into;
     }
 
-    private static Object value(State state, Column column) {
+    private Object value(State state, Column column) {
         if (Column.HIDDEN.contains(column)) {
-            return List.<Object>of(state.id(), (long) SHARD, state.version().seqNo())
+            return List.<Object>of(state.id(), (long) shard, state.version().seqNo())
                     .get(Column.HIDDEN.indexOf(column));
         }
         JsonNode node = state.source().at("/" + column.name().replace('.', '/'));

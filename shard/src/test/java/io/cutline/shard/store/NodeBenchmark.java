@@ -89,7 +89,8 @@ final class NodeBenchmark {
 
     private void load(Path folder, int count, int documents) throws IOException {
         for (int i = 0; i < count; i++) {
-            shards.add(store.open(folder.resolve("s" + i), new ShardStore.Settings(INDEX, i, 65_000), _ -> {}));
+            shards.add(store.open(
+                    folder.resolve("s" + i), new ShardStore.Settings(INDEX, i * 3 / count, i, 65_000), _ -> {}));
             ids.add(new ArrayList<>());
         }
         for (int loaded = 0; loaded < documents; loaded += 20) {
@@ -116,6 +117,10 @@ final class NodeBenchmark {
             for (int i = 0; i < WRITES_PER_SECOND; i++) {
                 int shard = random.nextInt(shards.size());
                 apply(shard, List.of(change(ids.get(shard))));
+            }
+            // Projections are kept up only while scans use them.
+            for (Kind kind : kinds()) {
+                scan(kind.specs().get(), new Sink(kind.top()), second % 3);
             }
             timed(() -> background.pass(1));
             for (int shard = second % 30; shard < shards.size(); shard += 30) {
@@ -160,63 +165,79 @@ final class NodeBenchmark {
         return new Write.Index(live.getLast(), bytes(source), Optional.empty());
     }
 
-    /** A query reads one copy in three. */
-    private void scans() {
+    private record Kind(String name, boolean top, Supplier<ScanSpec> specs) {}
+
+    private List<Kind> kinds() {
+        List<Kind> kinds = new ArrayList<>();
         Supplier<Expr> since = () -> Exprs.compare(
                 Op.GE,
                 new Expr.Ref(4, Type.TIMESTAMP),
                 new Expr.Literal(Type.TIMESTAMP, 1000 * (NOW_MILLIS - random.nextLong(7, 365) * DAY_MILLIS)));
         Expr open = Exprs.compare(Op.EQ, new Expr.Ref(2, Type.TEXT), new Expr.Literal(Type.TEXT, "open"));
         for (int count : List.of(2000, 50)) {
-            measure(
+            kinds.add(new Kind(
                     "spend, " + count + " keys",
                     false,
-                    () -> new ScanSpec(COLUMNS, since.get(), domains(count), List.of(0, 3)));
-            measure(
+                    () -> new ScanSpec(COLUMNS, since.get(), domains(count), List.of(0, 3))));
+            kinds.add(new Kind(
                     "latest, " + count + " keys",
                     true,
-                    () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(count), List.of(4, 0, 3, 6)));
+                    () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(count), List.of(4, 0, 3, 6))));
         }
-        measure("top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600), List.of(0, 3)));
-        measure("one buyer", false, () -> {
+        kinds.add(new Kind("top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600), List.of(0, 3))));
+        kinds.add(new Kind("one buyer", false, () -> {
             Expr buyer = Exprs.compare(
                     Op.EQ, new Expr.Ref(1, Type.BIGINT), new Expr.Literal(Type.BIGINT, (long) zipf(20_000, 0.7)));
             return new ScanSpec(COLUMNS, Exprs.and(List.of(buyer, since.get())), List.of(), List.of(6, 0, 2));
-        });
-        measure(
+        }));
+        kinds.add(new Kind(
                 "a full list",
                 false,
-                () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(Math.min(65_000, keys / 3)), List.of(0, 3)));
+                () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(Math.min(65_000, keys / 3)), List.of(0, 3))));
+        return kinds;
+    }
+
+    private void scans() {
+        kinds().forEach(this::measure);
         System.gc();
         long heap = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
         System.out.printf("cached columns %d MB, heap %d MB%n", store.cachedBytes() >> 20, heap >> 20);
     }
 
-    private void measure(String name, boolean top, Supplier<ScanSpec> specs) {
+    private void measure(Kind kind) {
         long nanos = 0;
         long visited = 0;
         long rows = 0;
         int runs = 0;
-        long warmUntil = cpuNanos() + 2_000_000_000;
-        while (nanos < 1_000_000_000) {
-            ScanSpec spec = specs.get();
-            Sink sink = new Sink(top);
-            long start = cpuNanos();
-            List<ShardReader> readers = shards.subList(0, Math.ceilDiv(shards.size(), 3)).stream()
-                    .map(shard -> ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo() - 10)).reader())
-                    .toList();
-            long touched = store.scanner(INDEX, spec)
-                    .scanAll(readers, Optional.of(new SortKey(4, true, true)).filter(_ -> top), sink);
-            readers.forEach(ShardReader::close);
-            if (start > warmUntil) {
-                nanos += cpuNanos() - start;
-                visited += touched;
-                rows += sink.rows;
-                runs++;
+        for (long warmUntil = cpuNanos() + 2_000_000_000; cpuNanos() < warmUntil; runs++) {
+            scan(kind.specs().get(), new Sink(kind.top()), runs % 3);
+            if (runs == 20) {
+                background.pass(1);
+                background.runAll();
             }
         }
+        for (runs = 0; nanos < 1_000_000_000; runs++) {
+            ScanSpec spec = kind.specs().get();
+            Sink sink = new Sink(kind.top());
+            long start = cpuNanos();
+            visited += scan(spec, sink, runs % 3);
+            nanos += cpuNanos() - start;
+            rows += sink.rows;
+        }
         System.out.printf(
-                "  %-18s %8.3f CPU-ms %9d visited %8d rows%n", name, nanos / 1e6 / runs, visited / runs, rows / runs);
+                "  %-18s %8.3f CPU-ms %9d visited %8d rows%n",
+                kind.name(), nanos / 1e6 / runs, visited / runs, rows / runs);
+    }
+
+    /** A query reads one copy in three, so the node's shards are three groups and it reads one. */
+    private long scan(ScanSpec spec, Sink sink, int group) {
+        List<ShardReader> readers = shards.subList(group * shards.size() / 3, (group + 1) * shards.size() / 3).stream()
+                .map(shard -> ((Shard.Opened.Ready) shard.openReader(shard.maxSeqNo())).reader())
+                .toList();
+        long visited = store.scanner(INDEX, spec)
+                .scanAll(readers, Optional.of(new SortKey(4, true, true)).filter(_ -> sink.top), sink);
+        readers.forEach(ShardReader::close);
+        return visited;
     }
 
     private List<ScanSpec.Terms> domains(int count) {

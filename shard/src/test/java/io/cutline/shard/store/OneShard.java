@@ -53,7 +53,7 @@ final class OneShard implements AutoCloseable {
     }
 
     static Shard open(ShardStore store, Path folder) throws IOException {
-        return store.open(folder, new ShardStore.Settings(INDEX, 0, MAX_TERMS), _ -> {});
+        return store.open(folder, new ShardStore.Settings(INDEX, 0, 0, MAX_TERMS), _ -> {});
     }
 
     static Write document(String id, long n) {

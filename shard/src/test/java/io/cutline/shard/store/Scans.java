@@ -50,13 +50,14 @@ final class Scans {
                 .toList();
     }
 
-    /** By the key and then by the first column, which is {@code _id}. */
+    /** By the key and then by the first two columns, which are {@code _id} and {@code _shard}. */
     static Comparator<List<Object>> order(SortKey key) {
         Comparator<Object> values = key.descending() ? (left, right) -> Values.compare(right, left) : Values::compare;
         return Comparator.<List<Object>, Object>comparing(
                         row -> row.get(key.column()),
                         key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values))
-                .thenComparing(row -> (String) row.getFirst());
+                .thenComparing(row -> (String) row.getFirst())
+                .thenComparing(row -> (Long) row.get(1));
     }
 
     private static boolean isListed(Object value, Vector list) {

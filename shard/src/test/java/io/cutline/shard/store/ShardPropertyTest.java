@@ -40,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ShardPropertyTest {
     private static final int STEPS = 500;
+    private static final int SHARD = 3;
     private static final UUID INDEX = new UUID(1, 2);
 
     private record Entry(Shard.Stamp stamp, Mapping mapping, List<Write> writes, List<WriteResult> results) {}
@@ -49,7 +50,7 @@ class ShardPropertyTest {
     @TempDir
     Path root;
 
-    private final Model model = new Model();
+    private final Model model = new Model(SHARD);
     private final List<Entry> log = new ArrayList<>();
     private final List<Copy> copies = new ArrayList<>();
     private final Deque<Held> held = new ArrayDeque<>();
@@ -297,7 +298,7 @@ class ShardPropertyTest {
         private void open() throws IOException {
             leased = Long.MAX_VALUE;
             failuresTold = 0;
-            shard = store.open(folder, new ShardStore.Settings(INDEX, Model.SHARD, 1000), _ -> failuresTold++);
+            shard = store.open(folder, new ShardStore.Settings(INDEX, 0, SHARD, 1000), _ -> failuresTold++);
         }
     }
 }

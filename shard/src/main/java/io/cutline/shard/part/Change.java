@@ -1,0 +1,67 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Mapping;
+
+/**
+ * One write to a shard, linked to the next. The shard holds only the last, so a change lives while something still has to
+ * follow it.
+ */
+public final class Change {
+    /** In place of a sequence number, when a write ends no row. */
+    public static final long NO_ROW = -1;
+
+    private final long seqNo;
+    private final long superseded;
+    private final Document added;
+    private final Mapping mapping;
+    private volatile Change next;
+
+    private Change(long seqNo, long superseded, Document added, Mapping mapping) {
+        this.seqNo = seqNo;
+        this.superseded = superseded;
+        this.added = added;
+        this.mapping = mapping;
+    }
+
+    /** Stands for all that a shard held when it opened. */
+    public static Change through(long seqNo) {
+        return new Change(seqNo, NO_ROW, null, Mapping.EMPTY);
+    }
+
+    /** Links the write with the next number, and gives it. {@code document} is null for a delete. */
+    public Change then(long supersededSeqNo, Document document, Mapping writtenUnder) {
+        Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder);
+        next = following;
+        return following;
+    }
+
+    /** Null until there is one. */
+    public Change next() {
+        return next;
+    }
+
+    public long seqNo() {
+        return seqNo;
+    }
+
+    /** The number of the row that this write ended, or {@link #NO_ROW}. */
+    public long superseded() {
+        return superseded;
+    }
+
+    public boolean addsRow() {
+        return added != null;
+    }
+
+    /** A value of the row that this write added to a shard. */
+    public Object value(Column column, int shard) {
+        if (column.equals(Column.ID)) {
+            return added.id();
+        }
+        if (column.equals(Column.SEQ_NO) || column.equals(Column.SHARD)) {
+            return column.equals(Column.SEQ_NO) ? seqNo : shard;
+        }
+        return added.value(Document.position(mapping, column.name()));
+    }
+}

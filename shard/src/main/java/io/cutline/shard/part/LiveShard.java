@@ -1,0 +1,18 @@
+package io.cutline.shard.part;
+
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+
+/** An open shard, to something that follows it. One that is closed and opened again is another, since its history may be. */
+public interface LiveShard {
+    ShardStore.Settings settings();
+
+    /** The last write that a reader can be opened at. */
+    Change lastChange();
+
+    Shard.Opened openReader(long seqNo);
+
+    long count();
+
+    boolean isClosed();
+}

@@ -1,0 +1,179 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.Shard;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.Change;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Some columns of some shards, sorted by key at one moment and kept current from then on. Thread-safe. */
+final class Projection {
+    /** A row's entry in {@link RowsBySeqNo} and in {@link Supersessions}. */
+    static final int TRACKING_BYTES_PER_ROW = 22;
+
+    /** It is worn once it has followed one write for this many sorted rows. */
+    private static final int ROWS_PER_WRITE = 8;
+
+    private static final int FEW_WRITES = 256;
+
+    /** What the shards had been written through when {@code added} was taken. */
+    private record Followed(long[] seqNos, Run added, long writes, long bytes) {}
+
+    private final Set<SharedField> fields;
+    private final Run sorted;
+    private final long sortedBytes;
+    private final long[] sortedAt;
+    private final int[] shards;
+    private final List<RowsBySeqNo> rowsByMember;
+    private final Change[] applied;
+    private final Additions additions;
+    /** Null once it could not follow a write. */
+    private volatile Followed followed;
+
+    private Projection(
+            List<LiveShard> members, Change[] at, SharedField key, Set<SharedField> fields, Run sorted, Sorter sorter) {
+        this.fields = fields;
+        this.sorted = sorted;
+        applied = at;
+        sortedAt = appliedSeqNos();
+        shards = members.stream().mapToInt(member -> member.settings().shard()).toArray();
+        sortedBytes = sorter.bytes();
+        rowsByMember = sorter.rowsByMember();
+        additions = new Additions(sorted, key);
+        publish(0);
+    }
+
+    /** Empty if a shard cannot be read, if the key has no codes, or if there is no room. The key is among the fields. */
+    static Optional<Projection> build(List<LiveShard> members, SharedField key, Set<SharedField> fields, long roomBytes)
+            throws IOException {
+        List<PartsReader> readers = new ArrayList<>();
+        Change[] at = new Change[members.size()];
+        try {
+            for (int member = 0; member < at.length; member++) {
+                at[member] = members.get(member).lastChange();
+                if (!(members.get(member).openReader(at[member].seqNo()) instanceof Shard.Opened.Ready(var reader))) {
+                    return Optional.empty();
+                }
+                readers.add((PartsReader) reader);
+            }
+            Sorter sorter = new Sorter(readers, key, roomBytes);
+            return sorter.sort(fields).map(run -> new Projection(members, at, key, fields, run, sorter));
+        } finally {
+            readers.forEach(PartsReader::close);
+        }
+    }
+
+    static long bytesOf(String text) {
+        return text == null ? 4 : 52 + 2L * text.length();
+    }
+
+    boolean has(Collection<SharedField> needed) {
+        return fields.containsAll(needed);
+    }
+
+    /** Its runs as these readers of its shards see them. Empty if one of them is older than it is. */
+    List<RunReader> read(List<PartsReader> readers) {
+        long[] seqNos = new long[readers.size()];
+        Arrays.setAll(seqNos, member -> readers.get(member).seqNo());
+        if (!reaches(seqNos, sortedAt)) {
+            return List.of();
+        }
+        Followed known = followed;
+        if (known != null && !reaches(known.seqNos(), seqNos)) {
+            follow();
+            known = followed;
+        }
+        return known == null
+                ? List.of()
+                : List.of(new RunReader(known.added(), readers, seqNos), new RunReader(sorted, readers, seqNos));
+    }
+
+    private static boolean reaches(long[] seqNos, long[] least) {
+        for (int member = 0; member < seqNos.length; member++) {
+            if (seqNos[member] < least[member]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Takes in every write so far. */
+    synchronized void follow() {
+        Followed before = followed;
+        if (before == null) {
+            return;
+        }
+        boolean whole = false;
+        try {
+            whole = applyAll(before.writes());
+        } finally {
+            // Half a write cannot be undone. The changes are let go of too, or they would pile up.
+            if (!whole) {
+                followed = null;
+                Arrays.fill(applied, null);
+            }
+        }
+    }
+
+    private boolean applyAll(long writesBefore) {
+        long writes = writesBefore;
+        for (int member = 0; member < applied.length; member++) {
+            for (Change change = applied[member].next(); change != null; change = change.next()) {
+                if (!apply(member, change)) {
+                    return false;
+                }
+                applied[member] = change;
+                writes++;
+            }
+        }
+        if (writes > writesBefore) {
+            publish(writes);
+        }
+        return true;
+    }
+
+    /** Added rows are numbered after the sorted ones. */
+    private boolean apply(int member, Change change) {
+        int sortedRows = sorted.origins().size();
+        RowsBySeqNo rows = rowsByMember.get(member);
+        int ended = change.superseded() == Change.NO_ROW ? -1 : rows.find(change.superseded());
+        if (ended >= sortedRows) {
+            additions.supersessions().mark(ended - sortedRows, change.seqNo());
+        } else if (ended >= 0) {
+            sorted.supersessions().mark(ended, change.seqNo());
+        }
+        if (!change.addsRow()) {
+            return true;
+        }
+        rows.add(change.seqNo(), sortedRows + additions.size());
+        return additions.add(
+                change, shards[member], Origins.among(shards.length).pack(member, change.seqNo()));
+    }
+
+    private void publish(long writes) {
+        Run added = additions.snapshot();
+        followed = new Followed(appliedSeqNos(), added, writes, sortedBytes + additions.bytes());
+    }
+
+    private long[] appliedSeqNos() {
+        return Arrays.stream(applied).mapToLong(Change::seqNo).toArray();
+    }
+
+    /** Whether it is time to sort afresh. */
+    boolean isWorn() {
+        Followed known = followed;
+        return known == null || known.writes() > FEW_WRITES + sorted.origins().size() / ROWS_PER_WRITE;
+    }
+
+    long bytes() {
+        Followed known = followed;
+        return known == null ? sortedBytes : known.bytes();
+    }
+}

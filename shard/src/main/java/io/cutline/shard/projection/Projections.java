@@ -1,0 +1,160 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's projections. Scans say which they would use, and the background builds those that are asked for often. Thread-safe. */
+public final class Projections {
+    private static final Logger LOG = LoggerFactory.getLogger(Projections.class);
+
+    /** A projection is built, or built again, only after this many scans have asked for it. */
+    private static final int SCANS_PER_BUILD = 3;
+
+    /** Bounds the time and the passing memory of one build. Shards this big spend little of a scan on overhead. */
+    private static final int MOST_ROWS = 4_000_000;
+
+    private static final int MOST_WISHES = 1024;
+    private static final int BYTES_PER_VALUE = 5;
+    private static final int TICKS_UNTIL_IDLE = 600;
+    private static final int TICKS_AFTER_FAILURE = 30;
+    /** Cuts lag behind the shards, so a projection serves on for a while beside the one that replaces it. */
+    private static final int TICKS_OF_OVERLAP = 3;
+
+    private record Subject(List<LiveShard> shards, SharedField key) {}
+
+    private final ColumnCache cache;
+    private final Map<Subject, Wish> wishes = new ConcurrentHashMap<>();
+    private final LongAdder scansServed = new LongAdder();
+
+    public Projections(ColumnCache cache) {
+        this.cache = cache;
+    }
+
+    /** The runs of a projection of exactly these readers' shards, with these fields. Empty if there is none yet. */
+    public List<RunReader> read(List<PartsReader> readers, SharedField key, Set<SharedField> fields) {
+        Subject subject = new Subject(readers.stream().map(PartsReader::source).toList(), key);
+        Wish wish = wishes.get(subject);
+        if (wish == null && wishes.size() < MOST_WISHES) {
+            wish = wishes.computeIfAbsent(subject, Wish::new);
+        }
+        return wish == null ? List.of() : wish.read(readers, fields);
+    }
+
+    public long scansServed() {
+        return scansServed.sum();
+    }
+
+    /** Follows, builds and drops. About once a second, on one thread at a time. */
+    public void maintain() {
+        wishes.values().removeIf(wish -> !wish.maintain());
+    }
+
+    /** What scans have asked of one subject, and the projections that they were given for it. */
+    private final class Wish {
+        private final Subject subject;
+        private final Map<SharedField, Long> askedAtTick = new ConcurrentHashMap<>();
+        private final AtomicInteger scansSinceBuild = new AtomicInteger();
+        /** The newest first. */
+        private volatile List<Projection> projections = List.of();
+
+        private long builtAtTick;
+        private long nextBuildTick;
+        private long chargedBytes;
+
+        Wish(Subject subject) {
+            this.subject = subject;
+        }
+
+        List<RunReader> read(List<PartsReader> readers, Set<SharedField> fields) {
+            Long now = cache.tick();
+            for (SharedField field : fields) {
+                if (!now.equals(askedAtTick.get(field))) {
+                    askedAtTick.put(field, now);
+                }
+            }
+            if (scansSinceBuild.get() < SCANS_PER_BUILD) {
+                scansSinceBuild.incrementAndGet();
+            }
+            for (Projection projection : projections) {
+                List<RunReader> runs = projection.has(fields) ? projection.read(readers) : List.of();
+                if (!runs.isEmpty()) {
+                    scansServed.increment();
+                    return runs;
+                }
+            }
+            return List.of();
+        }
+
+        /** Says whether the wish is still worth keeping. */
+        boolean maintain() {
+            askedAtTick.values().removeIf(tick -> cache.tick() - tick > TICKS_UNTIL_IDLE);
+            Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
+            if (!fields.contains(subject.key()) || subject.shards().stream().anyMatch(LiveShard::isClosed)) {
+                keep(List.of());
+                return false;
+            }
+            projections.forEach(Projection::follow);
+            keep(projections.stream()
+                    .limit(cache.tick() - builtAtTick < TICKS_OF_OVERLAP ? 2 : 1)
+                    .toList());
+            boolean worn = projections.isEmpty() || projections.getFirst().isWorn();
+            boolean wanted = worn || !projections.getFirst().has(fields);
+            boolean built = wanted
+                    && scansSinceBuild.get() >= SCANS_PER_BUILD
+                    && cache.tick() >= nextBuildTick
+                    && build(fields);
+            if (worn && !built) {
+                keep(List.of());
+            }
+            return true;
+        }
+
+        private boolean build(Set<SharedField> fields) {
+            scansSinceBuild.set(0);
+            Optional<Projection> built = tryBuild(fields);
+            if (built.isEmpty()) {
+                nextBuildTick = cache.tick() + TICKS_AFTER_FAILURE;
+                return false;
+            }
+            builtAtTick = cache.tick();
+            keep(Stream.concat(built.stream(), projections.stream().limit(1)).toList());
+            return true;
+        }
+
+        private Optional<Projection> tryBuild(Set<SharedField> fields) {
+            long rows = subject.shards().stream().mapToLong(LiveShard::count).sum();
+            long roomBytes = cache.roomForProjections();
+            long leastBytes = rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size());
+            if (rows > MOST_ROWS || leastBytes > roomBytes) {
+                return Optional.empty();
+            }
+            try {
+                return Projection.build(subject.shards(), subject.key(), fields, roomBytes);
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn("Could not build a projection by {}", subject.key().column(), e);
+                return Optional.empty();
+            }
+        }
+
+        private void keep(List<Projection> kept) {
+            projections = kept;
+            long bytes = kept.stream().mapToLong(Projection::bytes).sum();
+            cache.chargeProjections(bytes - chargedBytes);
+            chargedBytes = bytes;
+        }
+    }
+}

@@ -1,0 +1,28 @@
+package io.cutline.shard.projection;
+
+import io.cutline.shard.column.CodeSet;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.Supersessions;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * Some of a projection's rows. A field is in {@code codes} or in {@code texts}, or else it is text that is left in the shards.
+ *
+ * @param origins each row's shard and sequence number, as {@link Origins} packs them
+ * @param sorted if so, every row is older than any reader that the projection serves
+ */
+record Run(
+        Map<SharedField, Codes> codes,
+        Map<SharedField, String[]> texts,
+        Codes origins,
+        Supersessions supersessions,
+        Keys keys,
+        boolean sorted) {
+
+    interface Keys {
+        /** As {@link RunReader#find}. */
+        boolean find(CodeSet wanted, int[] rows, IntPredicate take);
+    }
+}

@@ -1,0 +1,12 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+
+/** A condition that needs only its column's codes, where there are some. */
+sealed interface CodeCondition extends Condition permits InRange, InList, IsNull {
+    SharedField field();
+
+    /** Null if no row can pass. The test keeps rows in any order. */
+    RowTest on(Codes codes);
+}

@@ -1,0 +1,105 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.data.Column;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.SharedField;
+import io.cutline.shard.projection.RunReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/** One run of a scanner over projections, on one thread. It touches only the rows of one list's keys. */
+final class KeyedScan {
+    /** A list is worth a projection if it names at most one in this many of its column's values. */
+    private static final int VALUES_PER_KEY = 4;
+
+    /** The rows of a run that passed, and whether to go on. It may change the array. */
+    interface Matches {
+        boolean accept(int[] rows, int count);
+    }
+
+    private final InList keys;
+    private final List<CodeCondition> others = new ArrayList<>();
+    private final Residue residue;
+    private final int[] rows = new int[Scan.RUN_ROWS];
+    private long visited;
+
+    private KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields) {
+        this.keys = keys;
+        filter.conditions().forEach(condition -> others.add((CodeCondition) condition));
+        others.remove(keys);
+        residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields);
+    }
+
+    /** Goes by the filter's most selective list. Empty if it has no such list, or a condition that needs the shards' terms. */
+    static Optional<KeyedScan> of(Filter filter, ShardReader sample, IntFunction<SharedField> fields) {
+        InList best = null;
+        double least = 1.0 / VALUES_PER_KEY;
+        for (Condition condition : filter.conditions()) {
+            if (!(condition instanceof CodeCondition coded)
+                    || coded.field().column().equals(Column.ID)) {
+                return Optional.empty();
+            }
+            if (condition instanceof InList list && !list.negated()) {
+                double share = list.values().size() / possibleValues(list.field(), sample);
+                if (share <= least) {
+                    best = list;
+                    least = share;
+                }
+            }
+        }
+        return Optional.ofNullable(best).map(list -> new KeyedScan(filter, list, fields));
+    }
+
+    /** Errs high, and is 0 where it cannot tell. */
+    private static double possibleValues(SharedField field, ShardReader sample) {
+        List<Slice> slices = Slice.of(List.of(sample));
+        Codes codes = slices.isEmpty() ? null : slices.getFirst().codes(field);
+        if (codes == null) {
+            return 0;
+        }
+        return codes.dictionary() != null
+                ? codes.dictionary().size()
+                : Math.max(0, (double) codes.max() - codes.min() + 1);
+    }
+
+    InList keys() {
+        return keys;
+    }
+
+    long visited() {
+        return visited;
+    }
+
+    /** A keyword has no codes once its dictionary is full. */
+    boolean canRead(RunReader run) {
+        return others.stream().allMatch(condition -> run.codes(condition.field()) != null);
+    }
+
+    /** Gives the run's matches, and returns false once {@code out} has. */
+    boolean all(RunReader run, Matches out) {
+        RowTest[] tests = new RowTest[others.size()];
+        for (int i = 0; i < tests.length; i++) {
+            tests[i] = others.get(i).on(run.codes(others.get(i).field()));
+            if (tests[i] == null) {
+                return true;
+            }
+        }
+        return run.find(keys.values().in(run.codes(keys.field()).dictionary()), rows, count -> {
+            int kept = keep(run, tests, count);
+            return kept == 0 || out.accept(rows, kept);
+        });
+    }
+
+    private int keep(RunReader run, RowTest[] tests, int count) {
+        visited += count;
+        int kept = count;
+        for (RowTest test : tests) {
+            kept = test.keep(rows, kept);
+        }
+        kept = run.keepVisible(rows, kept);
+        return residue == null || kept == 0 ? kept : residue.keep(run, rows, kept);
+    }
+}
