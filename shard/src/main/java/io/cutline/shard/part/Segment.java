@@ -8,7 +8,9 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.DocValuesType;
@@ -20,6 +22,7 @@ import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -136,6 +139,27 @@ public final class Segment extends Part {
                         : null;
             }
         }
+    }
+
+    /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword. */
+    public Optional<Bits> testKeywords(String column, Predicate<String> passes) throws IOException {
+        if (hasTerms(column)) {
+            return Optional.empty();
+        }
+        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column));
+        boolean[] verdicts = new boolean[values.getValueCount()];
+        TermsEnum term = values.termsEnum();
+        for (int ordinal = 0; ordinal < verdicts.length; ordinal++) {
+            verdicts[ordinal] = passes.test(term.next().utf8ToString());
+        }
+        boolean nullPasses = passes.test(null);
+        FixedBitSet passing = new FixedBitSet(rows);
+        for (int row = 0; row < rows; row++) {
+            if (values.advanceExact(row) ? verdicts[values.ordValue()] : nullPasses) {
+                passing.set(row);
+            }
+        }
+        return Optional.of(passing);
     }
 
     @Override

@@ -59,18 +59,8 @@ interface RowTest {
         return kept;
     }
 
-    /** The slow way, for text without codes: reads each row's value, which may be null. */
+    /** The slow way, for text without codes. A value may be null. */
     static RowTest onText(Slice slice, SharedField field, Predicate<String> passes) {
-        return (rows, count) -> {
-            Object[] values = new Object[count];
-            slice.readText(field, rows, count, values, 0);
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                if (passes.test((String) values[i])) {
-                    rows[kept++] = rows[i];
-                }
-            }
-            return kept;
-        };
+        return new UncodedText(slice, field, passes);
     }
 }

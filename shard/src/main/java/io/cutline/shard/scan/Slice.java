@@ -7,11 +7,15 @@ import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.part.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.lucene.util.Bits;
 
 /** The rows of a part from {@code from} up to {@code to}, as a reader at {@code seqNo} sees them. */
 record Slice(Part part, int from, int to, long seqNo) implements RowValues {
@@ -45,6 +49,16 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     public void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
         try {
             part.readText(field.column().name(), rows, count, into, offset);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    Optional<Bits> testKeywords(SharedField field, Predicate<String> passes) {
+        try {
+            return part instanceof Segment segment
+                    ? segment.testKeywords(field.column().name(), passes)
+                    : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

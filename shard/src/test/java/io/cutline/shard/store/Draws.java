@@ -10,6 +10,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Write;
 import java.nio.charset.StandardCharsets;
@@ -81,6 +82,7 @@ final class Draws {
                 COLUMNS,
                 Exprs.and(conjuncts),
                 terms,
+                Stream.generate(this::sieve).limit(random.nextInt(4) / 3).toList(),
                 IntStream.range(0, COLUMNS.size()).boxed().toList());
     }
 
@@ -131,6 +133,13 @@ final class Draws {
             case "flag" -> random.nextBoolean();
             default -> random.nextLong(-2, 6);
         };
+    }
+
+    private ScanSpec.Sieve sieve() {
+        ScanSpec.Terms terms = terms();
+        BloomFilter filter = new BloomFilter(terms.values().size());
+        filter.addAll(terms.values());
+        return new ScanSpec.Sieve(terms.column(), filter);
     }
 
     private ScanSpec.Terms terms() {

@@ -47,6 +47,7 @@ final class Scans {
         return boxed(Evaluator.compile(spec.filter()).filter(new Batch(all.size(), columns))).stream()
                 .filter(row ->
                         spec.terms().stream().allMatch(terms -> isListed(row.get(terms.column()), terms.values())))
+                .filter(row -> spec.sieves().stream().allMatch(sieve -> passes(row.get(sieve.column()), spec, sieve)))
                 .toList();
     }
 
@@ -58,6 +59,13 @@ final class Scans {
                         key.nullsFirst() ? Comparator.nullsFirst(values) : Comparator.nullsLast(values))
                 .thenComparing(row -> (String) row.getFirst())
                 .thenComparing(row -> (Long) row.get(1));
+    }
+
+    private static boolean passes(Object value, ScanSpec spec, ScanSpec.Sieve sieve) {
+        return value != null
+                && sieve.filter()
+                        .mayContain(Values.hash(
+                                Vector.of(spec.columns().get(sieve.column()).type(), List.of(value)), 0));
     }
 
     private static boolean isListed(Object value, Vector list) {

@@ -1,0 +1,51 @@
+package io.cutline.shard.scan;
+
+import io.cutline.shard.column.SharedField;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.apache.lucene.util.Bits;
+
+/**
+ * A test on text that has no codes, such as a keyword whose dictionary is full. It reads each row's value, which is slow. Once
+ * that has been done for many of a segment's rows, it tests the segment's distinct keywords instead, in one pass.
+ */
+final class UncodedText implements RowTest {
+    /** What reading one row's keyword costs, in keywords read in order. */
+    private static final int ROW_COST = 32;
+
+    private final Slice slice;
+    private final SharedField field;
+    private final Predicate<String> passes;
+    private long rowsRead;
+    private Optional<Bits> passing = Optional.empty();
+
+    UncodedText(Slice slice, SharedField field, Predicate<String> passes) {
+        this.slice = slice;
+        this.field = field;
+        this.passes = passes;
+    }
+
+    @Override
+    public int keep(int[] rows, int count) {
+        rowsRead += count;
+        if (passing.isEmpty() && ROW_COST * rowsRead > slice.part().rows()) {
+            passing = slice.testKeywords(field, passes);
+        }
+        IntPredicate test =
+                passing.<IntPredicate>map(bits -> i -> bits.get(rows[i])).orElseGet(() -> read(rows, count));
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            if (test.test(i)) {
+                rows[kept++] = rows[i];
+            }
+        }
+        return kept;
+    }
+
+    private IntPredicate read(int[] rows, int count) {
+        Object[] values = new Object[count];
+        slice.readText(field, rows, count, values, 0);
+        return i -> passes.test((String) values[i]);
+    }
+}
