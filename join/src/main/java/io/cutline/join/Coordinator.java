@@ -16,7 +16,7 @@ import java.util.function.Supplier;
  * @param accounts gives each query its memory budget
  */
 record Coordinator(
-        String self,
+        JoinService.Host host,
         JoinSettings settings,
         Dispatcher dispatcher,
         Worker worker,
@@ -26,4 +26,8 @@ record Coordinator(
         SpillFolder spillFolder,
         Counter restarts,
         Counter retries,
-        Counter hedges) {}
+        Counter hedges) {
+    String self() {
+        return host.transport().self();
+    }
+}

@@ -81,6 +81,8 @@ final class Explanation {
                         format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
                 .orElse("");
         lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
+        scan.shards()
+                .ifPresent(some -> lines.add(format("%s  Only shards %d to %d", indent, some.from(), some.to() - 1)));
         if (!scan.spec().filter().equals(Expr.TRUE)) {
             lines.add(indent + "  Filter: " + ExprPrinter.print(scan.spec().filter(), names::get));
         }
@@ -98,7 +100,8 @@ final class Explanation {
                             .orElseGet(() -> expectedTravel(scan, split, key, settings.maxTermsCount()))));
         }
         if (reports.isPresent()) {
-            reportOf(scan).ifPresentOrElse(report -> actual(report, indent), () -> lines.add(indent + "  Never ran"));
+            reportOf(scan)
+                    .ifPresentOrElse(report -> actual(report, indent), () -> lines.add(indent + "  Not run from here"));
         }
         return scan.spec().output().stream().map(names::get).toList();
     }

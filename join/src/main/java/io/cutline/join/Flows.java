@@ -8,6 +8,7 @@ import io.cutline.join.operator.Sink;
 import io.cutline.join.operator.Step;
 import io.cutline.join.operator.Table;
 import io.cutline.join.spill.Spill;
+import io.cutline.join.strategy.Division;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.Strategy;
 import java.util.HashMap;
@@ -20,16 +21,45 @@ final class Flows {
 
     private final Strategy strategy;
     private final Scans scans;
+    private final Shares shares;
     private final Context context;
     private final Map<Integer, Filling> filled = new HashMap<>();
 
-    Flows(Strategy strategy, Scans scans, Memory memory, Spill spill, Runnable checkpoint) {
+    Flows(Strategy strategy, Scans scans, Shares shares, Memory memory, Spill spill, Runnable checkpoint) {
         this.strategy = strategy;
         this.scans = scans;
+        this.shares = shares;
         context = new Context(memory, checkpoint, this::table, Optional.of(spill));
     }
 
     void run(Flow flow, Sink out) {
+        shares.divide(strategy, flow).ifPresentOrElse(division -> runDivided(division, out), () -> runWhole(flow, out));
+        for (Step step : flow.steps()) {
+            if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
+                filled.remove(probe.table()).close();
+            }
+        }
+    }
+
+    private void runDivided(Division division, Sink out) {
+        Sink merge = context.open(division.merge(), out);
+        Branch results = new Branch(merge);
+        shares.run(
+                division,
+                context,
+                results,
+                share -> new Flows(
+                                share,
+                                scans,
+                                shares,
+                                context.memory(),
+                                context.spill().orElseThrow(),
+                                context.checkpoint())
+                        .run(share.answer(), results));
+        merge.finish();
+    }
+
+    private void runWhole(Flow flow, Sink out) {
         List<Step> steps = flow.steps();
         int barren = lastBarrenJoin(steps);
         if (barren >= 0) {
@@ -40,11 +70,6 @@ final class Flows {
             Sink sink = context.open(steps, out);
             feed(flow.source(), sink);
             sink.finish();
-        }
-        for (Step step : steps) {
-            if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
-                filled.remove(probe.table()).close();
-            }
         }
     }
 

@@ -41,7 +41,7 @@ public final class JoinService implements Engine, AutoCloseable {
         Admission admission =
                 new Admission(settings.maxRunning(), settings.maxQueued(), memory, settings.nodeMemoryBytes());
         coordinator = new Coordinator(
-                host.transport().self(),
+                host,
                 settings,
                 new Dispatcher(host.transport(), host.scheduler(), host.catalog()),
                 worker,
@@ -53,6 +53,7 @@ public final class JoinService implements Engine, AutoCloseable {
                 meters.counter("cutline.query.restarts"),
                 meters.counter("cutline.scan.retries"),
                 meters.counter("cutline.scan.hedges"));
+        host.transport().serve(Share.RUN, (_, share) -> share.start(coordinator));
         Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
                 .baseUnit("bytes")
@@ -65,7 +66,7 @@ public final class JoinService implements Engine, AutoCloseable {
 
     @Override
     public Execution start(Query query) {
-        return new QueryRun(coordinator, query);
+        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), Scans::plan);
     }
 
     @Override

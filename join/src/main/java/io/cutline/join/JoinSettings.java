@@ -10,6 +10,7 @@ import io.cutline.join.spill.Spill;
  * @param maxRunning {@code cutline.max_running_queries}: how many it coordinates at once
  * @param maxQueued {@code cutline.max_queued_queries}: how many more may wait
  * @param pageBytes about how much a worker gathers before it replies
+ * @param shareRows {@code cutline.share_rows}: a join's driving side is divided among nodes in shares of at least this many
  */
 public record JoinSettings(
         long queryMemoryBytes,
@@ -18,8 +19,9 @@ public record JoinSettings(
         int maxQueued,
         int cores,
         long pageBytes,
-        Spill.Limits spill) {
-    /** With the usual limits on spilling, unless a system property of the setting's name says otherwise. */
+        Spill.Limits spill,
+        long shareRows) {
+    /** With the usual limits on spilling and sharing, unless a system property of the setting's name says otherwise. */
     public JoinSettings(
             long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
         this(
@@ -32,11 +34,18 @@ public record JoinSettings(
                 new Spill.Limits(
                         Long.getLong("cutline.spill_above", queryMemoryBytes / 4 * 3),
                         Long.getLong("cutline.query_spill", 32L << 30),
-                        Long.getLong("cutline.spill_leaves_free", 1L << 30)));
+                        Long.getLong("cutline.spill_leaves_free", 1L << 30)),
+                Long.getLong("cutline.share_rows", 250_000));
     }
 
     public JoinSettings with(Spill.Limits other) {
-        return new JoinSettings(queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, other);
+        return new JoinSettings(
+                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, other, shareRows);
+    }
+
+    public JoinSettings withShareRows(long other) {
+        return new JoinSettings(
+                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, other);
     }
 
     /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */

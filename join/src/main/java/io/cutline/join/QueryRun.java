@@ -9,7 +9,9 @@ import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Strategy;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One query. It runs on a thread of its own, so that operators can push rows to a caller that pulls them.
@@ -20,6 +22,7 @@ final class QueryRun implements Execution {
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final Place place;
+    private final Function<Scans, Strategy> planner;
     private final Control control = new Control();
     private final Handoff handoff = new Handoff();
     private volatile Attempt attempt;
@@ -28,10 +31,11 @@ final class QueryRun implements Execution {
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
     private boolean frugal;
 
-    QueryRun(Coordinator coordinator, Engine.Query query) {
+    QueryRun(Coordinator coordinator, Engine.Query query, Place place, Function<Scans, Strategy> planner) {
         this.coordinator = coordinator;
         this.query = query;
-        place = coordinator.admission().forQuery();
+        this.place = place;
+        this.planner = planner;
         attempt = new Attempt(Stats.NONE);
     }
 
@@ -108,6 +112,7 @@ final class QueryRun implements Execution {
         private final Spill spill =
                 coordinator.spillFolder().forQuery(coordinator.settings().spill());
         private final Scans scans = new Scans(coordinator, query, control, memory, frugal);
+        private final Shares shares = new Shares(coordinator, query, control, this::moveAmongBig);
         private final Stats earlier;
         private volatile Supplier<List<String>> analysis = List::of;
 
@@ -119,9 +124,13 @@ final class QueryRun implements Execution {
             try (memory;
                     spill) {
                 control.checkpoint();
-                Strategy strategy = scans.plan();
-                analysis = () -> new Explanation(strategy, query, Optional.of(scans.reports())).lines();
-                new Flows(strategy, scans, memory, spill, this::checkpoint).run(strategy.answer(), this::answer);
+                Strategy strategy = planner.apply(scans);
+                analysis = () -> Stream.concat(
+                                new Explanation(strategy, query, Optional.of(scans.reports())).lines().stream(),
+                                shares.analysis().stream())
+                        .toList();
+                new Flows(strategy, scans, shares, memory, spill, this::checkpoint)
+                        .run(strategy.answer(), this::answer);
             } finally {
                 place.leave();
             }
@@ -134,6 +143,12 @@ final class QueryRun implements Execution {
             }
         }
 
+        private void moveAmongBig() {
+            if (!answering) {
+                place.moveAmongBig();
+            }
+        }
+
         private boolean answer(Batch rows) {
             answering = true;
             // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
@@ -142,7 +157,7 @@ final class QueryRun implements Execution {
         }
 
         Stats stats() {
-            return earlier.plus(scans.stats(spill.writtenBytes()));
+            return earlier.plus(scans.stats(spill.writtenBytes())).plus(shares.stats());
         }
     }
 }

@@ -11,6 +11,7 @@ import io.cutline.join.operator.Gathering;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.operator.Sink;
+import io.cutline.join.operator.SpilledTable;
 import io.cutline.join.operator.Step;
 import io.cutline.join.strategy.Binding;
 import io.cutline.join.strategy.Estimate;
@@ -43,6 +44,8 @@ final class Scans {
     private static final long MOST_BYTES_SENT = 1L << 30;
     /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
     private static final int SHARE_SENT = 6;
+    /** A filter of more keys than that allows gets no larger, and lets more strangers through. */
+    private static final int MEMORY_PER_FILTERED_KEY = 64;
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -98,6 +101,7 @@ final class Scans {
                 spec -> estimate(scan.index(), spec).rows());
         SentKeys keys = choice.choose(
                 Split.of(steps, sendable).joinedOnWorkers(), index.settings().maxTermsCount(), mostBytesSent);
+        addSpilledKeys(scan, context, keys);
         Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)));
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
@@ -107,7 +111,10 @@ final class Scans {
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);
-            FanOut fanOut = open(index, allShards(index), fragment, held);
+            IntStream shards = scan.shards()
+                    .map(some -> IntStream.range(some.from(), some.to()))
+                    .orElseGet(() -> allShards(index));
+            FanOut fanOut = open(index, shards, fragment, held);
             ScanReport report = new ScanReport(scan, split, keys, fanOut);
             reports.add(report);
             drain(fanOut, rows -> {
@@ -117,6 +124,17 @@ final class Scans {
             report.ended();
         }
         sink.finish();
+    }
+
+    private void addSpilledKeys(Flow.Scan scan, Context context, SentKeys keys) {
+        for (Fragment.KeyFilter key : scan.keys()) {
+            if (context.tables().apply(key.table()) instanceof SpilledTable table) {
+                int count = (int) Math.min(Integer.MAX_VALUE, table.rows());
+                long sizedFor = Math.min(count, coordinator.settings().queryMemoryBytes() / MEMORY_PER_FILTERED_KEY);
+                table.filter(key.key(), sizedFor, context)
+                        .ifPresent(bits -> keys.filters().put(key, new SentKeys.Filter(count, bits)));
+            }
+        }
     }
 
     private static Fragment fragment(
@@ -149,8 +167,7 @@ final class Scans {
             boolean wanted = true;
             while (wanted) {
                 Optional<Packed> page = control.await(fanOut.next());
-                wanted = page.isPresent()
-                        && feed(page.get().unpack(ScanReply.Rows.class).batches(), sink, decoded);
+                wanted = page.isPresent() && feed(page.get(), sink, decoded);
             }
         } finally {
             coordinator.retries().increment((double) fanOut.traffic().retries());
@@ -158,7 +175,8 @@ final class Scans {
         }
     }
 
-    private static boolean feed(List<Batch> page, Sink sink, Memory decoded) {
+    static boolean feed(Packed packed, Sink sink, Memory decoded) {
+        List<Batch> page = packed.unpack(ScanReply.Rows.class).batches();
         decoded.set(page.stream().mapToLong(Batch::sizeInBytes).sum());
         for (Batch rows : page) {
             if (!sink.accept(rows)) {

@@ -74,6 +74,18 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
         };
     }
 
+    /** Joins of scans under an aggregate or a limit: the shape that can be divided among nodes, if the kinds of join allow. */
+    Plan shrunkJoins(int joins) {
+        Plan joined = scan();
+        for (int i = 0; i < joins; i++) {
+            Plan other = plan(random.nextInt(8) == 0 ? 1 : 0);
+            joined = random.nextBoolean() ? join(joined, other) : join(other, joined);
+        }
+        return random.nextBoolean()
+                ? aggregate(joined)
+                : new Plan.Sort(joined, totalOrder(joined), count(3), count(12));
+    }
+
     private Plan scan() {
         Expr filter = random.nextBoolean()
                 ? Expr.TRUE

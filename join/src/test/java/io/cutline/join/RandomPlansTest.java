@@ -30,23 +30,29 @@ class RandomPlansTest {
     @TempDir
     Path folder;
 
-    @ParameterizedTest(name = "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes")
+    @ParameterizedTest(
+            name = "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes, shares of {4} rows")
     @CsvSource({
-        "65000, 8000000, 0, 100000000",
-        "65, 8000000, 0, 100000000",
-        "1, 8000000, 0, 100000000",
-        "65, 1000, 5, 100000000",
-        "1, 20000, 5, 100000000",
-        "65000, 1, 5, 100000000",
-        "65000, 8000000, 0, 2000",
-        "65, 1000, 5, 30000"
+        "65000, 8000000, 0, 100000000, 1000",
+        "65, 8000000, 0, 100000000, 1000",
+        "1, 8000000, 0, 100000000, 1000",
+        "65, 1000, 5, 100000000, 1000",
+        "1, 20000, 5, 100000000, 1000",
+        "65000, 1, 5, 100000000, 1000",
+        "65000, 8000000, 0, 2000, 1000",
+        "65, 1000, 5, 30000, 1000",
+        "65, 8000000, 5, 100000000, 20",
+        "65000, 1000, 0, 2000, 2"
     })
-    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent, long spillAbove)
+    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows)
             throws IOException {
         long seed = SEED + cap + pageBytes;
         RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
         try (TestCluster cluster = new TestCluster(
-                folder, TestCluster.settings(pageBytes).with(new Spill.Limits(spillAbove, 1 << 30, 0)))) {
+                folder,
+                TestCluster.settings(pageBytes)
+                        .with(new Spill.Limits(spillAbove, 1 << 30, 0))
+                        .withShareRows(shareRows))) {
             Reference reference = load(cluster, random, cap);
             Cut cut = cluster.cut();
             for (var size : SIZES.entrySet()) {
@@ -56,7 +62,7 @@ class RandomPlansTest {
             Random faults = new Random(seed);
             cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
             for (int i = 0; i < PLANS; i++) {
-                Plan plan = random.plan(1 + i % 4);
+                Plan plan = shareRows < 1000 ? random.shrunkJoins(1 + i % 3) : random.plan(1 + i % 4);
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
                 var keyTravel = random.any(List.of(Engine.KeyTravel.values()));
                 check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);

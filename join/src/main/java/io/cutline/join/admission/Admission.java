@@ -14,18 +14,27 @@ public final class Admission {
 
     private final Line ordinary;
     private final Line big;
+    private final Line shares;
     private final Memory node;
     private final long nodeBytes;
 
     public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes) {
         ordinary = new Line(maxRunning, maxQueued);
         big = new Line(BIG_PLACES, maxQueued);
+        shares = new Line(BIG_PLACES, maxQueued);
         this.node = node;
         this.nodeBytes = nodeBytes;
     }
 
     public Place forQuery() {
         return new Place(this, ordinary, big);
+    }
+
+    /**
+     * For a share of a join that some node has divided. Its coordinator waits for it in a big place, so it must never need one.
+     */
+    public Place forShare() {
+        return new Place(this, shares, shares);
     }
 
     boolean isBig(Memory query) {
@@ -37,10 +46,10 @@ public final class Admission {
     }
 
     public int running() {
-        return ordinary.running() + big.running();
+        return ordinary.running() + big.running() + shares.running();
     }
 
     public int queued() {
-        return ordinary.queued() + big.queued();
+        return ordinary.queued() + big.queued() + shares.queued();
     }
 }

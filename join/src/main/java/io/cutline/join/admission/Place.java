@@ -46,6 +46,13 @@ public final class Place {
         }
     }
 
+    /** @throws Crowded if there is no free place among the big queries */
+    public void moveAmongBig() {
+        if (line != bigLine && !tryMove()) {
+            throw new Crowded();
+        }
+    }
+
     private boolean tryMove() {
         Optional<Line.Ticket> better = bigLine.tryEnter();
         if (better.isPresent()) {

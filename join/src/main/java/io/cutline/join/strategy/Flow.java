@@ -12,9 +12,20 @@ import java.util.Optional;
 public record Flow(Source source, List<Step> steps) {
     public sealed interface Source {}
 
-    /** @param keys filters that may be left out, since the joins that they come from compare the real keys */
-    public record Scan(String index, ScanSpec spec, List<Fragment.KeyFilter> keys, Optional<Estimate> estimate)
+    /**
+     * @param keys filters that may be left out, since the joins that they come from compare the real keys
+     * @param shards present if only these are read, for one share of a {@link Division}
+     */
+    public record Scan(
+            String index,
+            ScanSpec spec,
+            List<Fragment.KeyFilter> keys,
+            Optional<Estimate> estimate,
+            Optional<Shards> shards)
             implements Source {}
+
+    /** Those from {@code from}, and below {@code to}. */
+    public record Shards(int from, int to) {}
 
     public record Values(Batch rows) implements Source {}
 

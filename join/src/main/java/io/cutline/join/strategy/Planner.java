@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Turns a plan into flows. The smaller side of each join becomes a table, and its keys a demand on the other. */
@@ -65,7 +66,7 @@ public final class Planner {
         List<Fragment.KeyFilter> keys = demands.stream()
                 .map(demand -> new Fragment.KeyFilter(scan.output().get(demand.column()), demand.table(), demand.key()))
                 .toList();
-        return new Flow(new Flow.Scan(scan.index(), binding.bind(scan), keys, estimates.known(scan)));
+        return new Flow(new Flow.Scan(scan.index(), binding.bind(scan), keys, estimates.known(scan), Optional.empty()));
     }
 
     private Flow join(Plan.Join join, List<Demand> onLeft, List<Demand> onRight) {

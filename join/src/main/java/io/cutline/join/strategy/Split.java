@@ -21,26 +21,35 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
      */
     public static Split of(List<Step> steps, IntPredicate broadcastable) {
         int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
-        if (rowByRow < steps.size()) {
-            Step next = steps.get(rowByRow);
-            Optional<Step> partial = partial(next);
-            if (partial.isPresent()) {
-                List<Step> onWorkers = new ArrayList<>(steps.subList(0, rowByRow));
-                onWorkers.add(partial.get());
-                List<Step> onCoordinator = new ArrayList<>(steps.subList(rowByRow, steps.size()));
-                if (next instanceof Step.Aggregate aggregate) {
-                    onCoordinator.set(0, aggregate.fromStates());
-                }
-                return new Split(onWorkers, onCoordinator);
-            }
-        }
         int local = countWhile(steps, Split::isLocal);
-        return new Split(steps.subList(0, local), steps.subList(local, steps.size()));
+        return before(steps, rowByRow)
+                .orElseGet(() -> new Split(steps.subList(0, local), steps.subList(local, steps.size())));
+    }
+
+    /** Gives workers the steps before this one and its partial form, if it has one. */
+    static Optional<Split> before(List<Step> steps, int position) {
+        if (position == steps.size()) {
+            return Optional.empty();
+        }
+        Step next = steps.get(position);
+        return partial(next).map(partial -> {
+            List<Step> onWorkers = new ArrayList<>(steps.subList(0, position));
+            onWorkers.add(partial);
+            List<Step> onCoordinator = new ArrayList<>(steps.subList(position, steps.size()));
+            if (next instanceof Step.Aggregate aggregate) {
+                onCoordinator.set(0, aggregate.fromStates());
+            }
+            return new Split(onWorkers, onCoordinator);
+        });
     }
 
     /** The tables that the workers need. */
     public Set<Integer> joinedOnWorkers() {
-        return onWorkers.stream()
+        return tablesOf(onWorkers);
+    }
+
+    static Set<Integer> tablesOf(List<Step> steps) {
+        return steps.stream()
                 .flatMap(step -> step instanceof Step.Probe probe ? Stream.of(probe.table()) : Stream.empty())
                 .collect(Collectors.toSet());
     }
@@ -49,7 +58,7 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
         return (int) steps.stream().takeWhile(test).count();
     }
 
-    private static boolean isLocal(Step step) {
+    static boolean isLocal(Step step) {
         return step instanceof Step.Filter || step instanceof Step.Project;
     }
 

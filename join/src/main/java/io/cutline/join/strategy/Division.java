@@ -1,0 +1,122 @@
+package io.cutline.join.strategy;
+
+import io.cutline.join.operator.Step;
+import io.cutline.join.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A flow whose largest table can be divided by the shards that it comes from. Each share is a query of its own, which fetches
+ * its part of the table, pushes those keys, joins, and ends in a partial result. No row moves between shares.
+ *
+ * @param table the table that is divided
+ * @param partial gives the partial result if it is run whole
+ * @param merge the steps that make the flow's rows from the partial results of all shares
+ */
+public record Division(int table, Strategy partial, List<Step> merge) {
+    /**
+     * Empty unless dividing is sure to give the same rows, and likely to pay.
+     *
+     * @param leastRows a smaller table is not divided, and every other table must be smaller, since each share fetches it
+     */
+    public static Optional<Division> of(Strategy strategy, Flow flow, long leastRows) {
+        List<Step> steps = flow.steps();
+        for (int at = 0; at < steps.size() && isRepeatable(strategy, steps.get(at)); at++) {
+            if (steps.get(at) instanceof Step.Probe probe && rows(source(strategy, probe.table())) >= leastRows) {
+                return around(strategy, flow, at).filter(division -> division.pays(leastRows));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Each row that the shares make must stem from one row of the table, whatever the table's other rows are. */
+    private static Optional<Division> around(Strategy strategy, Flow flow, int at) {
+        List<Step> steps = flow.steps();
+        Step.Probe probe = (Step.Probe) steps.get(at);
+        if (!goesByTableRow(probe)) {
+            return Optional.empty();
+        }
+        int end = at + 1;
+        while (end < steps.size() && goesByInputRow(steps.get(end)) && isRepeatable(strategy, steps.get(end))) {
+            end++;
+        }
+        return Split.before(steps, end)
+                .map(halves -> new Division(
+                        probe.table(),
+                        new Strategy(strategy.tables(), new Flow(flow.source(), halves.onWorkers())),
+                        halves.onCoordinator()));
+    }
+
+    /** Whether every share can run it for itself and see the same rows, as it might not under a LIMIT. */
+    private static boolean isRepeatable(Strategy strategy, Step step) {
+        return switch (step) {
+            case Step.Probe probe -> {
+                Flow flow = strategy.tables().get(probe.table()).flow();
+                yield flow.source() instanceof Flow.Scan
+                        && flow.steps().stream().allMatch(Split::isLocal);
+            }
+            case Step.Aggregate aggregate -> aggregate.calls().isEmpty();
+            default -> Split.isLocal(step);
+        };
+    }
+
+    /** The table's keys must filter the other side, and no keys may come from a join that the shares do not run. */
+    private boolean pays(long leastRows) {
+        if (!(partial.answer().source() instanceof Flow.Scan input)) {
+            return false;
+        }
+        Set<Integer> joined = Split.tablesOf(partial.answer().steps());
+        List<Flow.Scan> others = joined.stream()
+                .filter(other -> other != table)
+                .map(other -> source(partial, other))
+                .toList();
+        return scan().keys().isEmpty()
+                && scan().shards().isEmpty()
+                && input.keys().stream().anyMatch(key -> key.table() == table)
+                && others.stream().allMatch(other -> rows(other) < leastRows)
+                && Stream.concat(Stream.of(input), others.stream())
+                        .flatMap(each -> each.keys().stream())
+                        .allMatch(key -> joined.contains(key.table()));
+    }
+
+    private static Flow.Scan source(Strategy strategy, int table) {
+        return (Flow.Scan) strategy.tables().get(table).flow().source();
+    }
+
+    private static boolean goesByInputRow(Step step) {
+        return Split.isLocal(step) || (step instanceof Step.Probe probe && !probe.tracksTable());
+    }
+
+    private static boolean goesByTableRow(Step.Probe probe) {
+        return probe.kind() == Plan.Join.Kind.INNER || (probe.tableIsLeft() && probe.kind() != Plan.Join.Kind.FULL);
+    }
+
+    private static double rows(Flow.Scan scan) {
+        return scan.estimate().map(Estimate::rows).orElse(0.0);
+    }
+
+    /** The scan that fills the divided table. */
+    public Flow.Scan scan() {
+        return source(partial, table);
+    }
+
+    public double rows() {
+        return rows(scan());
+    }
+
+    /** The query of one share. */
+    public Strategy share(Flow.Shards shards) {
+        List<Strategy.Table> tables = new ArrayList<>(partial.tables());
+        Strategy.Table whole = tables.get(table);
+        Flow.Scan scan = scan();
+        Flow.Scan some = new Flow.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), Optional.of(shards));
+        tables.set(
+                table,
+                new Strategy.Table(
+                        new Flow(some, whole.flow().steps()), whole.types(), whole.keys(), whole.expectedRows()));
+        return new Strategy(tables, partial.answer());
+    }
+}

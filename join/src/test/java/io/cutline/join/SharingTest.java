@@ -1,0 +1,124 @@
+package io.cutline.join;
+
+import static io.cutline.join.Plans.count;
+import static io.cutline.join.Plans.join;
+import static io.cutline.join.Plans.scan;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.join.plan.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Joins whose driving side is divided among three nodes, coordinated by the fourth. */
+@Timeout(300)
+class SharingTest {
+    private static final int ORDERS = 30_000;
+    private static final int SUPPLIERS = 10_000;
+    private static final Plan JOIN = join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 6_000));
+
+    @TempDir
+    Path folder;
+
+    private TestCluster cluster;
+
+    private void start(long queryBytes) throws IOException {
+        cluster =
+                new TestCluster(folder, new JoinSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withShareRows(1000));
+        for (var size : Map.of("orders", ORDERS, "suppliers", SUPPLIERS).entrySet()) {
+            cluster.create(size.getKey(), Plans.MAPPING, 3, 65_000);
+            cluster.load(
+                    size.getKey(),
+                    IntStream.range(0, size.getValue())
+                            .mapToObj(i -> List.<Object>of("s" + i % SUPPLIERS, i))
+                            .toList());
+        }
+    }
+
+    @AfterEach
+    void everythingIsFreed() {
+        try {
+            cluster.awaitIdle();
+        } finally {
+            cluster.close();
+        }
+    }
+
+    /** Gives the lines of EXPLAIN ANALYZE that name a share. */
+    private List<String> sharesOf(Plan plan, long expectedCount) {
+        try (Execution execution = cluster.start("n3", count(plan))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(expectedCount));
+            return execution.analysis().stream()
+                    .filter(line -> line.startsWith("Share"))
+                    .toList();
+        }
+    }
+
+    @Test
+    void eachKeyIsPushedByOneNode() throws IOException {
+        start(64 << 20);
+        try (Execution execution = cluster.start("n3", count(JOIN))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(18_000L));
+            assertThat(execution.stats().keysPushed()).isEqualTo(6_000);
+            assertThat(String.join("\n", execution.analysis())).contains("on n0:", "on n1:", "on n2:");
+        }
+        assertThat(sharesOf(join(Plan.Join.Kind.ANTI, scan("suppliers", 6_000), scan("orders", 9_000)), 0))
+                .hasSize(3);
+        assertThat(sharesOf(join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 500)), 1500))
+                .isEmpty();
+    }
+
+    @Test
+    void onlyTheShareOfAWorkerThatDiesIsRunAgain() throws IOException {
+        start(64 << 20);
+        cluster.network.loseReplies((node, reply) -> {
+            if (node.equals("n1") && reply instanceof Share.Reply) {
+                cluster.network.kill(node);
+            }
+            return false;
+        });
+        assertThat(sharesOf(JOIN, 18_000))
+                .containsExactly(
+                        "Share 1 of 3 of stage 1, on n0:",
+                        "Share 2 of 3 of stage 1, on n1, then n2:",
+                        "Share 3 of 3 of stage 1, on n2:");
+    }
+
+    @Test
+    void theCoordinatorRunsAShareThatNoOtherNodeAnswers() throws IOException {
+        start(64 << 20);
+        cluster.network.loseReplies((_, reply) -> reply instanceof Share.Reply);
+        assertThat(sharesOf(JOIN, 18_000)).hasSize(3).allMatch(line -> line.endsWith("then here"));
+    }
+
+    @Test
+    void theCoordinatorRunsAShareWhoseResultIsTooLargeForAReply() throws IOException {
+        start(4 << 20);
+        assertThat(sharesOf(new Plan.Aggregate(JOIN, List.of(0, 1, 2), List.of()), 18_000))
+                .hasSize(3)
+                .allMatch(line -> line.endsWith("then here"));
+    }
+
+    @Test
+    void cancellingStopsTheShares() throws IOException {
+        start(64 << 20);
+        Plan endless = JOIN;
+        for (int i = 0; i < 4; i++) {
+            endless = new Plan.Join(Plan.Join.Kind.INNER, endless, scan("suppliers", 500), List.of(), Expr.TRUE);
+        }
+        try (Execution execution = cluster.start("n3", count(endless))) {
+            CompletableFuture.runAsync(execution::next, Thread::startVirtualThread);
+            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gauge("cutline.queries.running") == 4);
+        }
+    }
+}
