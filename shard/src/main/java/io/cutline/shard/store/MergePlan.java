@@ -12,8 +12,8 @@ final class MergePlan {
     private static final int MAX_ENTRIES = 2_000_000;
 
     private static final int MIN_SEGMENTS = 4;
-    /** A segment is rewritten alone once one entry in this many is garbage. */
-    private static final int ENTRIES_PER_GARBAGE = 4;
+    private static final int LEAST_GARBAGE_PERCENT = 20;
+    private static final int GARBAGE_PERCENT_SPREAD = 13;
 
     /** @param needed the entries that a merge would keep */
     record Size(int entries, int needed, boolean merging) {}
@@ -23,7 +23,15 @@ final class MergePlan {
 
     private MergePlan() {}
 
-    static Optional<Run> choose(List<Size> segments) {
+    /**
+     * The share of garbage at which a segment is rewritten alone. An index's shards gather garbage at one pace, and with one
+     * threshold would all be rewritten at once.
+     */
+    static int garbagePercent(int shard) {
+        return LEAST_GARBAGE_PERCENT + shard % GARBAGE_PERCENT_SPREAD;
+    }
+
+    static Optional<Run> choose(List<Size> segments, int garbagePercent) {
         for (int from = 0; from < segments.size(); from++) {
             Size oldest = segments.get(from);
             if (oldest.merging()) {
@@ -40,7 +48,7 @@ final class MergePlan {
             if (to - from >= MIN_SEGMENTS && newer >= oldest.needed()) {
                 return Optional.of(new Run(from, to));
             }
-            if ((long) ENTRIES_PER_GARBAGE * (oldest.entries() - oldest.needed()) > oldest.entries()) {
+            if (100L * (oldest.entries() - oldest.needed()) > (long) garbagePercent * oldest.entries()) {
                 return Optional.of(new Run(from, from + 1));
             }
         }

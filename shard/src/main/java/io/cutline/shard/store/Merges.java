@@ -22,8 +22,11 @@ final class Merges extends FilterMergePolicy {
     /** For each segment by name, the entries to keep. */
     private volatile Map<String, FixedBitSet> needed = Map.of();
 
-    Merges() {
+    private final int garbagePercent;
+
+    Merges(int shard) {
         super(NoMergePolicy.INSTANCE);
+        garbagePercent = MergePlan.garbagePercent(shard);
     }
 
     /** Says what the next merge may leave out. Older word is still true, since garbage stays garbage. */
@@ -46,7 +49,7 @@ final class Merges extends FilterMergePolicy {
             sizes.add(new MergePlan.Size(segment.info.maxDoc(), busy ? 0 : kept.cardinality(), busy));
         }
         MergeSpecification merges = new MergeSpecification();
-        MergePlan.choose(sizes)
+        MergePlan.choose(sizes, garbagePercent)
                 .ifPresent(run -> merges.add(new OneMerge(segments.subList(run.from(), run.to())) {
                     @Override
                     public CodecReader wrapForMerge(CodecReader reader) {

@@ -38,7 +38,7 @@ final class SegmentWriter implements Closeable {
     private final ShardFiles files;
     private final ShardStore.Settings settings;
     private final ColumnCache cache;
-    private final Merges merges = new Merges();
+    private final Merges merges;
     private final Merges.OnCaller scheduler = new Merges.OnCaller();
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
     /** Segments with their columns built: those being served, and those that a merge has just made. */
@@ -51,6 +51,7 @@ final class SegmentWriter implements Closeable {
         this.files = files;
         this.settings = settings;
         this.cache = cache;
+        merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
         writer = new IndexWriter(files, config());
