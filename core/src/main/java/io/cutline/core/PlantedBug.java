@@ -19,7 +19,14 @@ public enum PlantedBug {
     private static final String PLANTED =
             System.getProperty("cutline.plantedBug", "").replace('-', '_');
 
+    private static final ScopedValue<PlantedBug> SIMULATED = ScopedValue.newInstance();
+
+    /** Plants this bug on the calling thread alone, which is all that a simulation has. */
+    public void during(Runnable simulation) {
+        ScopedValue.where(SIMULATED, this).run(simulation);
+    }
+
     public boolean isPlanted() {
-        return name().equalsIgnoreCase(PLANTED);
+        return name().equalsIgnoreCase(PLANTED) || (SIMULATED.isBound() && SIMULATED.get() == this);
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimClock;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -15,22 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Promises 2 to 4 under random faults. Repeat one run with {@code -Dcutline.seed=N -Dcutline.seeds=1}. */
+/** Promises 2 to 4 under random faults. */
 class CutSimulationTest {
-    private static final long FIRST_SEED = Long.getLong("cutline.seed", 0);
-    private static final int SEEDS = Integer.getInteger("cutline.seeds", 2000);
     private static final Duration FAULTY = Duration.ofSeconds(12);
     private static final Duration RECOVERY = Duration.ofSeconds(5);
 
     @Test
     void noCutIsTornOrBackwardsOrStalerThanItSays() {
-        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
-                .parallel()
-                .boxed()
-                .flatMap(seed -> new Story(seed, CutWorld.Bug.NONE)
-                        .run().stream().limit(1).map(violation -> "seed " + seed + ": " + violation))
-                .toList();
-        assertThat(failures).isEmpty();
+        Seeds.run(
+                2000,
+                seed -> assertThat(new Story(seed, CutWorld.Bug.NONE).run()).isEmpty());
     }
 
     @ParameterizedTest

@@ -16,6 +16,7 @@ import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.io.IOException;
@@ -34,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,18 +50,13 @@ class ResendSimulationTest {
 
     @Test
     void aWriteIsAppliedAtMostOnceAndItsAnswerIsTrue() {
-        LongStream.range(0, Integer.getInteger("cutline.seeds", 200))
-                .parallel()
-                .forEach(seed -> new Story(seed, true).run());
+        Seeds.run(200, seed -> new Story(seed, true).run());
     }
 
     @Test
     void whileNoCopyRestartsEveryWriteGetsThrough() {
-        LongStream.range(0, Integer.getInteger("cutline.seeds", 200))
-                .parallel()
-                .forEach(seed -> assertThat(new Story(seed, false).run())
-                        .as("seed %d", seed)
-                        .allMatch(WriteResult.Applied.class::isInstance));
+        Seeds.run(
+                200, seed -> assertThat(new Story(seed, false).run()).allMatch(WriteResult.Applied.class::isInstance));
     }
 
     private final class Story {

@@ -1,7 +1,6 @@
 package io.cutline.join.worker;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.core.PlantedBug;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import java.time.Duration;
@@ -40,8 +39,7 @@ final class Readers implements AutoCloseable {
             waits++;
             LockSupport.parkNanos(WAIT.toNanos());
         }
-        long seqNo = PlantedBug.REWIND_TOO_FAR.isPlanted() ? Math.max(-1, cursor.cutSeqNo() - 1) : cursor.cutSeqNo();
-        switch (shard.openReader(seqNo)) {
+        switch (shard.openReader(cursor.rewindTo())) {
             case Shard.Opened.Ready(var reader) -> opened.add(new Position(cursor, reader, shard.count()));
             case Shard.Opened.Behind _ -> refuse(cursor, ScanReply.Reason.BEHIND);
             case Shard.Opened.Expired _ -> refuse(cursor, ScanReply.Reason.EXPIRED);

@@ -1,8 +1,11 @@
 package io.cutline.join.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.PlantedBug;
 import io.cutline.join.worker.ScanReply;
+import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,7 +20,6 @@ import org.junit.jupiter.api.Test;
 
 /** Stories of failing workers. Times are simulated, so the bounds on them hold on any machine. */
 class FanOutTest {
-    private static final int SEEDS = Integer.getInteger("seeds", 300);
     private static final Duration BETWEEN_SCANS = Duration.ofMillis(20);
 
     private static List<SimulatedScans.Result> exact(SimulatedScans scans, Object story) {
@@ -42,27 +44,35 @@ class FanOutTest {
 
     @Test
     void everyRowArrivesOnceWhateverFails() {
-        for (long seed = 0; seed < SEEDS; seed++) {
-            SimulatedScans scans = new SimulatedScans(seed);
-            RandomGenerator random = scans.sim.random();
-            scans.fickleness = random.nextDouble(0.4);
-            scans.sim.network().loseMessages(random.nextDouble(0.1));
-            scans.sim.network().delayMessages(random.nextDouble(0.3), Duration.ofMillis(random.nextInt(1, 80)));
-            List<Outage> outages = new ArrayList<>();
-            for (int fault = 0; fault < 6; fault++) {
-                injectFault(scans, outages, fault == 5);
-            }
-            for (SimulatedScans.Result result : scans.finish()) {
-                if (result.failure().isPresent()) {
-                    assertThat(hadNoCopy(result, outages))
-                            .as("seed %d: %s", seed, result.failure().get())
-                            .isTrue();
-                } else {
-                    assertThat(result.rows()).as("seed %d", seed).isEqualTo(SimulatedScans.ALL_ROWS);
-                }
-            }
-            assertThat(scans.memory.used()).as("seed %d", seed).isZero();
+        Seeds.run(300, FanOutTest::scanThroughFaults);
+    }
+
+    @Test
+    void aRewindThatIsOffByOneIsCaught() {
+        assertThatThrownBy(() -> PlantedBug.REWIND_TOO_FAR.during(() -> scanThroughFaults(0)))
+                .hasMessageContaining("rows of seed 0");
+    }
+
+    private static void scanThroughFaults(long seed) {
+        SimulatedScans scans = new SimulatedScans(seed);
+        RandomGenerator random = scans.sim.random();
+        scans.fickleness = random.nextDouble(0.4);
+        scans.sim.network().loseMessages(random.nextDouble(0.1));
+        scans.sim.network().delayMessages(random.nextDouble(0.3), Duration.ofMillis(random.nextInt(1, 80)));
+        List<Outage> outages = new ArrayList<>();
+        for (int fault = 0; fault < 6; fault++) {
+            injectFault(scans, outages, fault == 5);
         }
+        for (SimulatedScans.Result result : scans.finish()) {
+            if (result.failure().isPresent()) {
+                assertThat(hadNoCopy(result, outages))
+                        .as("seed %d: %s", seed, result.failure().get())
+                        .isTrue();
+            } else {
+                assertThat(result.rows()).as("rows of seed %d", seed).isEqualTo(SimulatedScans.ALL_ROWS);
+            }
+        }
+        assertThat(scans.memory.used()).as("seed %d", seed).isZero();
     }
 
     /** A node was out of action. The end is open while a blocked link outlasts its fault. */

@@ -142,7 +142,10 @@ final class SimulatedScans {
             }
             int next = cursor.batch() * ROWS_PER_BATCH + (int) cursor.afterSeqNo() + 1;
             while (next < BATCHES * ROWS_PER_BATCH && !fickle()) {
-                rows.add((long) cursor.shard() * BATCHES * ROWS_PER_BATCH + next++);
+                if (next % ROWS_PER_BATCH <= cursor.rewindTo()) {
+                    rows.add((long) cursor.shard() * BATCHES * ROWS_PER_BATCH + next);
+                }
+                next++;
             }
             if (next < BATCHES * ROWS_PER_BATCH) {
                 remaining.add(new Cursor(
@@ -182,7 +185,7 @@ final class SimulatedScans {
 
     private void scan() {
         List<Cursor> cursors = IntStream.range(0, SHARDS)
-                .mapToObj(shard -> Cursor.start(shard, 99))
+                .mapToObj(shard -> Cursor.start(shard, ROWS_PER_BATCH - 1))
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());

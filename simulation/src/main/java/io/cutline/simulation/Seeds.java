@@ -1,0 +1,38 @@
+package io.cutline.simulation;
+
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * Runs a story under many seeds: thousands where the environment has {@code CI=true}. To repeat one run, pass
+ * {@code -Dcutline.seed=N -Dcutline.seeds=1}.
+ */
+public final class Seeds {
+    private static final int IN_CI = 5000;
+
+    private Seeds() {}
+
+    /** Fails with every seed whose story throws, whether from an assertion or from the code under test. */
+    public static void run(int usualCount, LongConsumer story) {
+        long first = Long.getLong("cutline.seed", 0);
+        int count = Integer.getInteger("cutline.seeds", Boolean.parseBoolean(System.getenv("CI")) ? IN_CI : usualCount);
+        NavigableMap<Long, Throwable> failures = Collections.synchronizedNavigableMap(new TreeMap<>());
+        LongStream.range(first, first + count).parallel().forEach(seed -> {
+            try {
+                story.accept(seed);
+            } catch (AssertionError | RuntimeException e) {
+                failures.put(seed, e);
+            }
+        });
+        if (!failures.isEmpty()) {
+            Throwable cause = failures.firstEntry().getValue();
+            throw new AssertionError(
+                    "%d of %d seeds failed: %s. Seed %d: %s"
+                            .formatted(failures.size(), count, failures.keySet(), failures.firstKey(), cause),
+                    cause);
+        }
+    }
+}
