@@ -91,7 +91,6 @@ class AdminTest {
             cluster.write("copied", 60);
             cluster.write("single", 60);
             cluster.assertNothingLost("copied");
-            assertRefused(cluster.admin().acceptDataLoss("copied"), ErrorCode.BAD_REQUEST);
             assertRefused(cluster.admin().acceptMetadataLoss(), ErrorCode.BAD_REQUEST);
             cluster.crash(0);
             cluster.write("copied", 40);
@@ -123,6 +122,21 @@ class AdminTest {
             cluster.restoreDisk(1, withTheLostWrites);
             cluster.start(1).awaitGreen();
             cluster.assertEveryCopyHas("copied", 60);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void acceptingALossWhileEveryGroupHasALeaderOnlyStartsAnEpoch() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 3, 2);
+            cluster.write("a", 30);
+            cluster.admin().acceptDataLoss("a").join();
+            assertThat(cluster.state().requireIndex("a").epoch()).isEqualTo(1);
+            cluster.write("a", 30);
+            cluster.awaitGreen();
+            cluster.assertNothingLost("a");
         }
     }
 

@@ -18,6 +18,9 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Assembles and publishes cuts for one term of the metadata's leader. Runs only on the scheduler's thread.
@@ -26,6 +29,8 @@ import java.util.concurrent.Future;
  * every earlier cut was logged, and a deposed one can log no more.
  */
 final class Assembler {
+    private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
+
     /** Clocks are probed at each tick, and a round starts at every second one. */
     static final Duration TICK = Duration.ofMillis(50);
 
@@ -82,7 +87,7 @@ final class Assembler {
             rounds.addLast(new Round(now));
         }
         clocks.keySet().retainAll(state.nodes().keySet());
-        CutCalls.Probe probe = new CutCalls.Probe(silentGroups(state, now));
+        CutCalls.Probe probe = new CutCalls.Probe(silentGroups(state, now), lostEpochs(state));
         for (String node : state.nodes().keySet()) {
             ClockSamples clock = clocks.computeIfAbsent(node, _ -> new ClockSamples());
             probe(node, clock, probe);
@@ -111,6 +116,12 @@ final class Assembler {
         return silent;
     }
 
+    private Map<UUID, Integer> lostEpochs(ClusterState state) {
+        return openIndices(state).stream()
+                .filter(ledger::hasEnded)
+                .collect(Collectors.toMap(IndexInfo::uuid, IndexInfo::epoch));
+    }
+
     /** A group not yet heard gets half the patience, as the last assembler's failure may have used up the rest. */
     private long heardNanos(UUID group) {
         return groupHeardNanos.computeIfAbsent(group, _ -> scheduler.nanoTime() - PATIENCE_NANOS / 2);
@@ -126,10 +137,12 @@ final class Assembler {
 
     private void ask(String node, Round round, CutCalls.Bracket bracket) {
         round.asked().add(node);
+        Ledger whenAsked = ledger;
         transport
                 .call(node, CutCalls.ASK, bracket, ROUND_LIMIT)
                 .thenAcceptAsync(
                         answers -> {
+                            endEpochsWithLosses(whenAsked, answers);
                             round.add(answers);
                             answers.groups()
                                     .keySet()
@@ -137,6 +150,22 @@ final class Assembler {
                             publishNewest();
                         },
                         scheduler);
+    }
+
+    /** The next post stores the verdict, so it stands when new writes have hidden the loss. */
+    private void endEpochsWithLosses(Ledger whenAsked, CutCalls.Answers answers) {
+        for (IndexInfo index : openIndices(catalog.state())) {
+            for (GroupInfo group : index.groups()) {
+                Cut.Numbers newest = answers.newest().get(group.id());
+                if (newest != null && whenAsked.showsLoss(index, group, newest) && !ledger.hasEnded(index)) {
+                    LOG.error(
+                            "Group {} of index [{}] has lost writes. Queries fail until an operator accepts that",
+                            group.id(),
+                            index.name());
+                    ledger = ledger.ending(index);
+                }
+            }
+        }
     }
 
     private void publishNewest() {
@@ -163,7 +192,7 @@ final class Assembler {
     private void publish(Round round, ClusterState state) {
         Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
         openIndices(state).stream()
-                .filter(round::isComplete)
+                .filter(index -> round.isComplete(index) && !ledger.hasEnded(index))
                 .forEach(index -> answers.put(index.uuid(), round.numbers(index)));
         Cut cut = ledger.next(answers);
         // Even a post that fails may take effect, so its id and numbers are spent.

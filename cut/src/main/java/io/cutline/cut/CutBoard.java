@@ -43,6 +43,7 @@ final class CutBoard implements Cuts {
     private final Set<Lease> leases = new LinkedHashSet<>();
     private final List<Waiter> waiters = new ArrayList<>();
     private volatile Map<UUID, Long> silentGroupMillis = Map.of();
+    private volatile Map<UUID, Integer> lostEpochs = Map.of();
 
     CutBoard(Scheduler scheduler, Catalog catalog) {
         this.scheduler = scheduler;
@@ -60,6 +61,7 @@ final class CutBoard implements Cuts {
         Wanted wanted = waiter.wanted();
         boolean latest = wanted.latest() && !PlantedBug.LATEST_DOES_NOT_WAIT.isPlanted();
         return newestCovering(wanted.indices())
+                .filter(_ -> withLostWrites(wanted).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
                 .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0);
@@ -89,8 +91,16 @@ final class CutBoard implements Cuts {
         review();
     }
 
-    void noteSilentGroups(Map<UUID, Long> millis) {
-        silentGroupMillis = millis;
+    void noteTroubles(CutCalls.Probe probe) {
+        silentGroupMillis = probe.silentGroupMillis();
+        lostEpochs = probe.lostEpochs();
+    }
+
+    /** Not even an old cut of such an index can be read, as its numbers may by now name other writes. */
+    private Optional<IndexInfo> withLostWrites(Wanted wanted) {
+        return wanted.indices().stream()
+                .filter(index -> lostEpochs.getOrDefault(index.uuid(), -1) == index.epoch())
+                .findFirst();
     }
 
     /** Serves the waiting queries that can be served, and fails those that have waited long enough. */
@@ -101,11 +111,14 @@ final class CutBoard implements Cuts {
         waiters.clear();
         for (Waiter waiter : waiting) {
             Optional<DatedCut> found = find(waiter);
+            Optional<IndexInfo> damaged = withLostWrites(waiter.wanted());
             if (found.isPresent()) {
                 Lease lease = new Lease(found.get());
                 if (!waiter.lease().complete(lease)) {
                     lease.close();
                 }
+            } else if (damaged.isPresent()) {
+                waiter.lease().completeExceptionally(lossIn(damaged.get()));
             } else if (now - waiter.sinceNanos() > patienceFor(waiter.wanted()).toNanos()) {
                 waiter.lease().completeExceptionally(refusal(waiter.wanted(), now));
             } else if (!waiter.lease().isDone()) {
@@ -134,6 +147,15 @@ final class CutBoard implements Cuts {
         }
         return ErrorCode.CUT_UNAVAILABLE.error(
                 problem, atFault.isEmpty() ? "" : "; no leader vouches for shards " + String.join(", ", atFault));
+    }
+
+    private static CutlineException lossIn(IndexInfo index) {
+        return ErrorCode.CUT_UNAVAILABLE.error(
+                "index [",
+                index.name(),
+                "] has lost writes that earlier cuts held, as when an old disk is put back. ",
+                "To go on with what is left, run: cutline admin accept-data-loss ",
+                index.name());
     }
 
     private static String shortfall(DatedCut newest, Wanted wanted) {

@@ -14,8 +14,13 @@ final class CutCalls {
 
     private CutCalls() {}
 
-    /** Asks for a clock reading. It also tells of the groups that are holding cuts up, and for how long they have. */
-    record Probe(Map<UUID, Long> silentGroupMillis) {}
+    /**
+     * Asks for a clock reading.
+     *
+     * @param silentGroupMillis the groups that are holding cuts up, and for how long they have
+     * @param lostEpochs by index, an epoch that can have no more cuts since some of its writes are gone
+     */
+    record Probe(Map<UUID, Long> silentGroupMillis, Map<UUID, Integer> lostEpochs) {}
 
     /** {@code clock} is drawn at random when a process starts, since a restart is a new clock. */
     record Reading(long clock, long nanos) {}
@@ -23,8 +28,8 @@ final class CutCalls {
     /** At the instant in question, that clock read from {@code early} to {@code late}. */
     record Bracket(long clock, long early, long late) {}
 
-    /** By group, the numbers that one node vouches for. */
-    record Answers(Map<UUID, Cut.Numbers> groups) {}
+    /** By group, the numbers that one node vouches for, and the newest that it has. */
+    record Answers(Map<UUID, Cut.Numbers> groups, Map<UUID, Cut.Numbers> newest) {}
 
     /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
     record Publication(Cut cut, Reading before) {}

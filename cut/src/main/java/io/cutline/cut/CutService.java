@@ -58,7 +58,7 @@ public final class CutService implements Cuts {
     /** Runs until the scheduler stops. */
     public void start() {
         transport.serve(CutCalls.PROBE, (_, probe) -> {
-            board.noteSilentGroups(probe.silentGroupMillis());
+            board.noteTroubles(probe);
             return CompletableFuture.completedFuture(new CutCalls.Reading(clock, scheduler.nanoTime()));
         });
         transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
@@ -90,20 +90,23 @@ public final class CutService implements Cuts {
 
     private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {
         Map<UUID, Cut.Numbers> vouched = Collections.synchronizedMap(new LinkedHashMap<>());
+        Map<UUID, Cut.Numbers> newest = Collections.synchronizedMap(new LinkedHashMap<>());
         List<CompletableFuture<Void>> groups = new ArrayList<>();
         if (bracket.clock() == clock) {
             for (IndexInfo index : catalog.state().indices().values()) {
                 for (GroupInfo group : index.groups()) {
                     groups.add(timelines
                             .committedAt(group.id(), bracket.early(), bracket.late())
-                            .thenAccept(answer -> answer.ifPresent(
-                                    seqNos -> vouched.put(group.id(), new Cut.Numbers(index.epoch(), seqNos)))));
+                            .thenAccept(answer -> answer.ifPresent(numbers -> {
+                                vouched.put(group.id(), new Cut.Numbers(index.epoch(), numbers.seqNos()));
+                                newest.put(group.id(), new Cut.Numbers(index.epoch(), numbers.newest()));
+                            })));
                 }
             }
         }
         // A group that fails is left out, like one that refuses.
         return CompletableFuture.allOf(groups.toArray(CompletableFuture[]::new))
-                .handle((_, _) -> new CutCalls.Answers(vouched));
+                .handle((_, _) -> new CutCalls.Answers(vouched, newest));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.wire.Codec;
 import java.util.Arrays;
@@ -8,11 +9,13 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * What the metadata log holds of the cuts published so far, so that the next assembler goes on from them.
  *
- * @param highest for each index, the numbers of the last cut that covered it
+ * @param highest for each index, the numbers of the last cut that covered it, or the start of the next epoch if this
+ *     one has been ended
  */
 record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
@@ -50,6 +53,28 @@ record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
                 .forEach((index, numbers) ->
                         merged.merge(index, numbers, (old, _) -> old.epoch() > numbers.epoch() ? old : numbers));
         return new Ledger(cut.id(), merged);
+    }
+
+    /** Whether a leader that was asked after this ledger's last cut, and has {@code newest}, lacks a write of that cut. */
+    boolean showsLoss(IndexInfo index, GroupInfo group, Cut.Numbers newest) {
+        Cut.Numbers published = highest.get(index.uuid());
+        return published != null
+                && published.epoch() == index.epoch()
+                && newest.epoch() == index.epoch()
+                && IntStream.range(0, group.shardCount())
+                        .anyMatch(i -> newest.seqNos()[i] < published.seqNos()[group.firstShard() + i]);
+    }
+
+    /** Gives up the index's epoch, since new writes would take the numbers of the lost ones. */
+    Ledger ending(IndexInfo index) {
+        long[] none = new long[index.settings().shards()];
+        Arrays.fill(none, -1);
+        return with(new Cut(lastId, Map.of(index.uuid(), new Cut.Numbers(index.epoch() + 1, none))));
+    }
+
+    boolean hasEnded(IndexInfo index) {
+        Cut.Numbers numbers = highest.get(index.uuid());
+        return numbers != null && numbers.epoch() > index.epoch();
     }
 
     /** Without the indices that are gone. The state must be at least as new as any that an earlier assembler saw. */

@@ -91,6 +91,39 @@ class CutServiceTest {
         assertThat(Ledger.read(world.metadata.committed().getLast()).highest()).doesNotContainKey(b);
     }
 
+    @Test
+    void anIndexThatHasLostWritesIsRefusedUntilItsNextEpochWhateverIsWrittenMeanwhile() {
+        CutWorld.Group group = world.groups.getLast();
+        world.keepWriting();
+        world.sim.run(Duration.ofSeconds(10));
+        int lost = group.log().committed().size();
+        group.log().members().forEach(world::start);
+        world.metadata.elect("n0", "n1");
+        group.log().committed().clear();
+        world.groups.forEach(each -> each.log()
+                .elect(each.log().members().get(0), each.log().members().get(1)));
+        world.sim.run(Duration.ofSeconds(2));
+        assertOnlyBIsRefused();
+
+        world.sim.run(Duration.ofSeconds(15));
+        assertThat(group.log().committed()).hasSizeGreaterThan(lost);
+        world.metadata.elect("n1", "n0");
+        world.sim.run(Duration.ofSeconds(2));
+        assertOnlyBIsRefused();
+
+        world.state = world.state.withIndex(world.state.requireIndex("b").inNextEpoch());
+        assertThat(acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(1)).ageMillis())
+                .isLessThan(400);
+    }
+
+    private void assertOnlyBIsRefused() {
+        assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofMillis(100)))
+                .hasMessageContaining("index [b] has lost writes")
+                .hasMessageEndingWith("accept-data-loss b");
+        assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(1)).cut().indices())
+                .hasSize(1);
+    }
+
     @ParameterizedTest
     @CsvSource({"n4,30", "n4,200", "n4,600", "n0,30", "n0,200", "n0,600"})
     void aSlowLeaderOrAssemblerLengthensTheHoldAndCutsGoOn(String node, int delayMillis) {

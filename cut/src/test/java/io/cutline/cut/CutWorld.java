@@ -58,7 +58,7 @@ final class CutWorld {
     final Simulation sim;
     final List<Group> groups = new ArrayList<>();
     final ModelLog<byte[]> metadata;
-    final ClusterState state;
+    ClusterState state;
 
     /** By node, a state that it shows in place of the true one. */
     final Map<String, ClusterState> laggingStates = new HashMap<>();

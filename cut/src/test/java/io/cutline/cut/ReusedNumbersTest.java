@@ -27,6 +27,10 @@ class ReusedNumbersTest {
         return Map.of(of, new Cut.Numbers(epoch, seqNos));
     }
 
+    private static CutCalls.Answers answer(GroupInfo group, int epoch, long seqNo) {
+        return new CutCalls.Answers(numbers(group.id(), epoch, seqNo), numbers(group.id(), epoch, seqNo));
+    }
+
     @Test
     void aCutCoversNeitherASuccessorOfItsIndexNorALaterEpoch() {
         Cut cut = new Cut(1, numbers(INDEX.uuid(), 0, 7, 9));
@@ -39,11 +43,11 @@ class ReusedNumbersTest {
     @Test
     void aShardThatIsSilentOrAnswersForAnEarlierEpochLeavesItsIndexIncomplete() {
         Round round = new Round(0);
-        round.add(new CutCalls.Answers(numbers(GROUPS.getFirst().id(), 1, 7)));
+        round.add(answer(GROUPS.getFirst(), 1, 7));
         assertThat(round.isComplete(INDEX.inNextEpoch())).isFalse();
-        round.add(new CutCalls.Answers(numbers(GROUPS.getLast().id(), 0, 9)));
+        round.add(answer(GROUPS.getLast(), 0, 9));
         assertThat(round.isComplete(INDEX.inNextEpoch())).isFalse();
-        round.add(new CutCalls.Answers(numbers(GROUPS.getLast().id(), 1, 2)));
+        round.add(answer(GROUPS.getLast(), 1, 2));
         assertThat(round.isComplete(INDEX.inNextEpoch())).isTrue();
     }
 

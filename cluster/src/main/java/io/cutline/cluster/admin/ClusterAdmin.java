@@ -117,10 +117,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                                     ? Layout.replacement(state, index.settings(), group, random)
                                     : group.rescuedOn(survey.survivors(group))))
                     .toList();
-            if (changes.isEmpty()) {
-                throw ErrorCode.BAD_REQUEST.error(
-                        "every group of index [", name, "] has a leader, so there is no loss to accept");
-            }
             LOG.warn("An operator accepts a loss of writes to index [{}]: {}", name, changes);
             long version = change(new Command.AcceptLoss(name, changes));
             for (GroupChange change : changes) {

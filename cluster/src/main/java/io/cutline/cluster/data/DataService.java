@@ -160,7 +160,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     @Override
-    public CompletableFuture<Optional<long[]>> committedAt(UUID group, long early, long late) {
+    public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
         GroupCopy copy = copies.get(group);
         boolean speaks = copy != null
                 && catalog.state()

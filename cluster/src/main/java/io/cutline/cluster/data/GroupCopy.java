@@ -79,7 +79,7 @@ public final class GroupCopy implements Replica {
         }
     }
 
-    CompletableFuture<Optional<long[]>> committedAt(long early, long late) {
+    CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
         return timeline.committedAt(raft, early, late);
     }
 

@@ -36,6 +36,13 @@ public final class Timeline {
         }
     }
 
+    /**
+     * A leader's word on one instant.
+     *
+     * @param newest its numbers when it was asked. Unless writes were lost, no leader had vouched for higher ones by then
+     */
+    public record Vouched(long[] seqNos, long[] newest) {}
+
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
     private long holdNanos = MIN_HOLD_NANOS;
@@ -94,17 +101,17 @@ public final class Timeline {
      * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
      * if this copy cannot vouch for that.
      */
-    public CompletableFuture<Optional<long[]>> committedAt(LeaderLog raft, long early, long late) {
+    public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
         RaftCopy.Status status = raft.status();
-        Optional<long[]> seqNos =
+        Optional<Vouched> vouched =
                 status.role() == RaftCopy.Role.LEADER ? lookBack(status.term(), early, late) : Optional.empty();
-        if (seqNos.isEmpty()) {
-            return CompletableFuture.completedFuture(seqNos);
+        if (vouched.isEmpty()) {
+            return CompletableFuture.completedFuture(vouched);
         }
-        return raft.confirmLeadership(status.term()).thenApply(stillLeads -> stillLeads ? seqNos : Optional.empty());
+        return raft.confirmLeadership(status.term()).thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
     }
 
-    private synchronized Optional<long[]> lookBack(long term, long early, long late) {
+    private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
         long now = scheduler.nanoTime();
         if (term != ledTerm) {
             ledTerm = term;
@@ -116,7 +123,7 @@ public final class Timeline {
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
                 holdNanos = Math.clamp(2 * (late - early), Math.max(MIN_HOLD_NANOS, holdNanos * 3 / 4), holdNanos);
-                return Optional.of(note.seqNos);
+                return Optional.of(new Vouched(note.seqNos, newest().seqNos));
             }
             if (note.revealedNanos <= late) {
                 // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.

@@ -7,5 +7,5 @@ import java.util.concurrent.CompletableFuture;
 /** What the index tier offers whoever assembles cuts. */
 public interface Timelines {
     /** As {@link Timeline#committedAt}, for this node's copy of a group. Empty too if there is none. */
-    CompletableFuture<Optional<long[]>> committedAt(UUID group, long early, long late);
+    CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late);
 }

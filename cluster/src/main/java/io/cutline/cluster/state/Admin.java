@@ -26,7 +26,8 @@ public interface Admin {
 
     /**
      * Lets each group of the index that has no leader go on with the copies on the nodes that are up, or empty if there
-     * are none. Acknowledged writes may be lost, so the index gets a new epoch.
+     * are none. Acknowledged writes may be lost, so the index gets a new epoch. It gets one too if every group has a
+     * leader, which is the way out when a leader has come back without some of its writes.
      */
     CompletableFuture<Void> acceptDataLoss(String index);
 

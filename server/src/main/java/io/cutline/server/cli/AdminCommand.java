@@ -38,7 +38,7 @@ final class AdminCommand {
     @Command(
             name = "accept-data-loss",
             description =
-                    "Lets an index's leaderless shards go on with the copies that are up. Acknowledged writes may be lost.")
+                    "Lets an index go on with the copies that are up, as they are. Acknowledged writes may be lost.")
     void acceptDataLoss(@Parameters(paramLabel = "INDEX") String index) throws IOException {
         call("POST", "/" + escape(index) + "/_accept_data_loss");
     }
