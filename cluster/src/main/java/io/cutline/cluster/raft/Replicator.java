@@ -217,8 +217,24 @@ final class Replicator extends LogAppenderBase {
             if (result.isPresent()) {
                 return result.get();
             }
-            send(Calls.PING, Optional.empty(), List.of(), -1, wiring.settings().electionTimeout());
+            if (!mayBeDeaf()) {
+                send(
+                        Calls.PING,
+                        Optional.empty(),
+                        List.of(),
+                        -1,
+                        wiring.settings().electionTimeout());
+            }
         }
+    }
+
+    /**
+     * A leader that can send but not receive commits nothing, and its pings would put off the election until it had
+     * resigned. If it still leads well after that, the silence is this follower's, and pinging is safe again.
+     */
+    private boolean mayBeDeaf() {
+        return !isInTouch(wiring.settings().heartbeat().multipliedBy(3))
+                && isInTouch(wiring.settings().longestElectionTimeout().multipliedBy(2));
     }
 
     private CompletableFuture<Calls.AppendReply> send(
