@@ -24,11 +24,12 @@ public enum Fault {
     LAST_NODE,
     KILL_ALL,
     KILL_ALL_LOSE_DISK,
-    STALE_WIPED_DOWN;
+    STALE_WIPED_DOWN,
+    STORM;
 
     public Optional<Rig.Part> needs() {
         return switch (this) {
-            case PARTITION, DEAF, MUTE, DELAY, LOSS, BROKEN_LINK -> Optional.of(Rig.Part.LINKS);
+            case PARTITION, DEAF, MUTE, DELAY, LOSS, BROKEN_LINK, STORM -> Optional.of(Rig.Part.LINKS);
             case CLOCK_STEP -> Optional.of(Rig.Part.WALL_CLOCKS);
             case FULL_DISK -> Optional.of(Rig.Part.SMALL_DISKS);
             default -> Optional.empty();
@@ -38,7 +39,7 @@ public enum Fault {
     /** Whether promise 6 covers it. */
     boolean hitsOneNode() {
         return switch (this) {
-            case BROKEN_LINK, LAST_NODE, KILL_ALL, KILL_ALL_LOSE_DISK, STALE_WIPED_DOWN -> false;
+            case BROKEN_LINK, LAST_NODE, KILL_ALL, KILL_ALL_LOSE_DISK, STALE_WIPED_DOWN, STORM -> false;
             default -> true;
         };
     }

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 final class Stories {
     private static final Duration DELAY = Duration.ofMillis(100);
     private static final double LOSS = 0.05;
+    private static final int STORM_LENGTHS = 4;
     private static final List<Duration> CLOCK_STEPS =
             List.of(Duration.ofSeconds(-2), Duration.ofHours(1), Duration.ofDays(-1), Duration.ofSeconds(3));
     private static final Duration MOMENT = Duration.ofMillis(200);
@@ -66,6 +67,7 @@ final class Stories {
             case KILL_ALL -> () -> restartAll(() -> {});
             case KILL_ALL_LOSE_DISK -> () -> restartAll(() -> cluster.wipeDisk(victim));
             case STALE_WIPED_DOWN -> this::staleWipedDown;
+            case STORM -> () -> new Storm(rig, notebook, random).rage(victim, length.multipliedBy(STORM_LENGTHS));
         };
         story.run();
     }
