@@ -10,7 +10,6 @@ import io.cutline.shard.part.Supersessions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import org.apache.lucene.util.ArrayUtil;
 
 /** The rows written since a projection was sorted, in order of arrival. For one thread at a time. */
 final class Additions {
@@ -18,18 +17,17 @@ final class Additions {
 
     private final SharedField key;
     private final Map<SharedField, Codes.Builder> codes = new HashMap<>();
-    private final Map<SharedField, String[]> texts = new HashMap<>();
+    private final Map<SharedField, Texts> texts = new HashMap<>();
     private final Codes.Builder origins = new Codes.Builder(EXPECTED_ROWS, null);
     private final Supersessions supersessions = new Supersessions();
     private final Postings.Builder postings;
-    private long textBytes;
     private long bytes;
 
     /** Holds the same columns as the sorted run, in the same way. */
     Additions(Run sorted, SharedField key) {
         this.key = key;
         sorted.codes().forEach((field, like) -> codes.put(field, new Codes.Builder(EXPECTED_ROWS, like.dictionary())));
-        sorted.texts().keySet().forEach(field -> texts.put(field, new String[EXPECTED_ROWS]));
+        sorted.texts().keySet().forEach(field -> texts.put(field, new Texts(EXPECTED_ROWS)));
         postings = new Postings.Builder(codes.get(key).dictionary());
     }
 
@@ -48,12 +46,7 @@ final class Additions {
                 return false;
             }
         }
-        for (var column : texts.entrySet()) {
-            String text = (String) change.value(column.getKey().column(), shard);
-            column.setValue(ArrayUtil.grow(column.getValue(), size() + 1));
-            column.getValue()[size()] = text;
-            textBytes += Projection.bytesOf(text);
-        }
+        texts.forEach((field, column) -> column.add((String) change.value(field.column(), shard)));
         origins.add(origin);
         return true;
     }
@@ -62,15 +55,17 @@ final class Additions {
     Run snapshot() {
         Map<SharedField, Codes> built = new HashMap<>();
         codes.forEach((field, builder) -> built.put(field, builder.build()));
+        Map<SharedField, Texts> textsSoFar = new HashMap<>();
+        texts.forEach((field, column) -> textsSoFar.put(field, column.snapshot()));
         Postings chains = postings.catchUp(built.get(key));
         Codes rowOrigins = origins.build();
         bytes = built.values().stream().mapToLong(Codes::bytes).sum()
                 + chains.bytes()
                 + rowOrigins.bytes()
-                + textBytes
+                + texts.values().stream().mapToLong(Texts::bytes).sum()
                 + (long) Projection.TRACKING_BYTES_PER_ROW * size();
         Run.Keys keys = (wanted, rows, take) -> find(chains, wanted, rows, take);
-        return new Run(built, Map.copyOf(texts), rowOrigins, supersessions, keys, false);
+        return new Run(built, textsSoFar, rowOrigins, supersessions, keys, false);
     }
 
     /** As of the last snapshot. */

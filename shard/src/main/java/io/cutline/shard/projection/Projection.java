@@ -70,18 +70,12 @@ final class Projection {
         }
     }
 
-    static long bytesOf(String text) {
-        return text == null ? 4 : 52 + 2L * text.length();
-    }
-
     boolean has(Collection<SharedField> needed) {
         return fields.containsAll(needed);
     }
 
-    /** Its runs as these readers of its shards see them. Empty if one of them is older than it is. */
-    List<RunReader> read(List<PartsReader> readers) {
-        long[] seqNos = new long[readers.size()];
-        Arrays.setAll(seqNos, member -> readers.get(member).seqNo());
+    /** Its runs as of these numbers of its shards. Empty if one of them is older than it is. */
+    List<RunReader> read(long[] seqNos) {
         if (!reaches(seqNos, sortedAt)) {
             return List.of();
         }
@@ -90,9 +84,7 @@ final class Projection {
             follow();
             known = followed;
         }
-        return known == null
-                ? List.of()
-                : List.of(new RunReader(known.added(), readers, seqNos), new RunReader(sorted, readers, seqNos));
+        return known == null ? List.of() : List.of(new RunReader(known.added(), seqNos), new RunReader(sorted, seqNos));
     }
 
     private static boolean reaches(long[] seqNos, long[] least) {

@@ -5,7 +5,6 @@ import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,8 +30,8 @@ public final class Projections {
     private static final int BYTES_PER_VALUE = 5;
     private static final int TICKS_UNTIL_IDLE = 600;
     private static final int TICKS_AFTER_FAILURE = 30;
-    /** Cuts lag behind the shards, so a projection serves on for a while beside the one that replaces it. */
-    private static final int TICKS_OF_OVERLAP = 3;
+    /** Cuts lag, and stand still while a node fails. So a replaced projection serves on while it is used, for this long at most. */
+    private static final int TICKS_OF_OVERLAP = 15;
 
     private record Subject(List<LiveShard> shards, SharedField key) {}
 
@@ -51,7 +50,9 @@ public final class Projections {
         if (wish == null && wishes.size() < MOST_WISHES) {
             wish = wishes.computeIfAbsent(subject, Wish::new);
         }
-        return wish == null ? List.of() : wish.read(readers, fields);
+        return wish == null
+                ? List.of()
+                : wish.read(readers.stream().mapToLong(PartsReader::seqNo).toArray(), fields);
     }
 
     public long scansServed() {
@@ -71,6 +72,7 @@ public final class Projections {
         /** The newest first. */
         private volatile List<Projection> projections = List.of();
 
+        private volatile long olderUsedAtTick;
         private long builtAtTick;
         private long nextBuildTick;
         private long chargedBytes;
@@ -79,7 +81,7 @@ public final class Projections {
             this.subject = subject;
         }
 
-        List<RunReader> read(List<PartsReader> readers, Set<SharedField> fields) {
+        List<RunReader> read(long[] seqNos, Set<SharedField> fields) {
             Long now = cache.tick();
             for (SharedField field : fields) {
                 if (!now.equals(askedAtTick.get(field))) {
@@ -89,9 +91,14 @@ public final class Projections {
             if (scansSinceBuild.get() < SCANS_PER_BUILD) {
                 scansSinceBuild.incrementAndGet();
             }
-            for (Projection projection : projections) {
-                List<RunReader> runs = projection.has(fields) ? projection.read(readers) : List.of();
+            List<Projection> known = projections;
+            for (int age = 0; age < known.size(); age++) {
+                List<RunReader> runs =
+                        known.get(age).has(fields) ? known.get(age).read(seqNos) : List.of();
                 if (!runs.isEmpty()) {
+                    if (age > 0) {
+                        olderUsedAtTick = now;
+                    }
                     scansServed.increment();
                     return runs;
                 }
@@ -108,19 +115,26 @@ public final class Projections {
                 return false;
             }
             projections.forEach(Projection::follow);
-            keep(projections.stream()
-                    .limit(cache.tick() - builtAtTick < TICKS_OF_OVERLAP ? 2 : 1)
-                    .toList());
+            boolean overlapping = projections.size() > 1 && isOlderInUse();
+            keep(projections.stream().limit(overlapping ? 2 : 1).toList());
+            if (!overlapping) {
+                renew(fields);
+            }
+            return true;
+        }
+
+        private boolean isOlderInUse() {
+            return cache.tick() - olderUsedAtTick <= 1 && cache.tick() - builtAtTick < TICKS_OF_OVERLAP;
+        }
+
+        private void renew(Set<SharedField> fields) {
             boolean worn = projections.isEmpty() || projections.getFirst().isWorn();
             boolean wanted = worn || !projections.getFirst().has(fields);
-            boolean built = wanted
-                    && scansSinceBuild.get() >= SCANS_PER_BUILD
-                    && cache.tick() >= nextBuildTick
-                    && build(fields);
+            boolean allowed = scansSinceBuild.get() >= SCANS_PER_BUILD && cache.tick() >= nextBuildTick;
+            boolean built = wanted && allowed && build(fields);
             if (worn && !built) {
                 keep(List.of());
             }
-            return true;
         }
 
         private boolean build(Set<SharedField> fields) {
@@ -131,6 +145,7 @@ public final class Projections {
                 return false;
             }
             builtAtTick = cache.tick();
+            olderUsedAtTick = builtAtTick;
             keep(Stream.concat(built.stream(), projections.stream().limit(1)).toList());
             return true;
         }
@@ -144,7 +159,7 @@ public final class Projections {
             }
             try {
                 return Projection.build(subject.shards(), subject.key(), fields, roomBytes);
-            } catch (IOException | UncheckedIOException e) {
+            } catch (IOException | RuntimeException e) {
                 LOG.warn("Could not build a projection by {}", subject.key().column(), e);
                 return Optional.empty();
             }

@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
- * Some of a projection's rows. A field is in {@code codes} or in {@code texts}, or else it is text that is left in the shards.
+ * Some of a projection's rows. A field is in {@code codes} or in {@code texts}, unless it is text too wide to copy.
  *
  * @param origins each row's shard and sequence number, as {@link Origins} packs them
  * @param sorted if so, every row is older than any reader that the projection serves
  */
 record Run(
         Map<SharedField, Codes> codes,
-        Map<SharedField, String[]> texts,
+        Map<SharedField, Texts> texts,
         Codes origins,
         Supersessions supersessions,
         Keys keys,

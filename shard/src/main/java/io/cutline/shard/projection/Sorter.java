@@ -1,5 +1,6 @@
 package io.cutline.shard.projection;
 
+import io.cutline.core.data.Batch;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
@@ -20,8 +21,8 @@ import java.util.stream.IntStream;
 
 /** Copies the rows that some readers see into a run that is sorted by key. A row whose key is NULL is left out. */
 final class Sorter {
-    /** Up to this many rows, text is copied too. Reading it from the shards would cost more than all the rest of a scan. */
-    private static final int MOST_ROWS_WITH_TEXT = 1 << 17;
+    /** Text that takes more than this for the average row is left out. */
+    private static final int MOST_TEXT_BYTES = 128;
 
     /** The rows of one part that are copied. Counting through all parts, the first of them is {@code first}. */
     private record Share(int member, Part part, int[] rows, int first) {}
@@ -33,6 +34,9 @@ final class Sorter {
     private final List<RowsBySeqNo> rowsByMember = new ArrayList<>();
     private int size;
     private int[] positions;
+    /** One column after another passes through this. */
+    private long[] values;
+
     private long bytes;
 
     Sorter(List<PartsReader> readers, SharedField key, long roomBytes) {
@@ -47,24 +51,23 @@ final class Sorter {
             return Optional.empty();
         }
         positions = IntStream.range(0, size).toArray();
-        Codes unsorted = copyCodes(key);
-        if (unsorted == null) {
+        values = new long[size];
+        // Nothing has moved yet, so this leaves the keys in the order of the shares.
+        if (copyCodes(key) == null) {
             return Optional.empty();
         }
-        long[] values = new long[size];
-        Arrays.setAll(values, unsorted::get);
         KeyRanges ranges = new KeyRanges(values, positions);
         Codes origins = copyOrigins();
         bytes = ranges.bytes() + origins.bytes() + (long) Projection.TRACKING_BYTES_PER_ROW * size;
         Map<SharedField, Codes> codes = new HashMap<>();
-        Map<SharedField, String[]> texts = new HashMap<>();
+        Map<SharedField, Texts> texts = new HashMap<>();
         for (SharedField field : fields) {
             Codes column = copyCodes(field);
             if (column != null) {
                 codes.put(field, column);
                 bytes += column.bytes();
-            } else if (size <= MOST_ROWS_WITH_TEXT) {
-                texts.put(field, copyText(field));
+            } else {
+                copyText(field).ifPresent(text -> texts.put(field, text));
             }
         }
         return bytes > roomBytes || !codes.containsKey(key)
@@ -107,7 +110,6 @@ final class Sorter {
     private Codes copyOrigins() {
         Origins origins = Origins.among(readers.size());
         readers.forEach(_ -> rowsByMember.add(new RowsBySeqNo(size / readers.size())));
-        long[] values = new long[size];
         for (Share share : shares) {
             for (int i = 0; i < share.rows().length; i++) {
                 long seqNo = share.part().seqNo(share.rows()[i]);
@@ -116,13 +118,12 @@ final class Sorter {
                 rowsByMember.get(share.member()).add(seqNo, position);
             }
         }
-        return toCodes(values, new BitSet(), null);
+        return toCodes(new BitSet(), null);
     }
 
     /** Null unless every part has codes from the field's present dictionary. */
     private Codes copyCodes(SharedField field) {
         Dictionary dictionary = field.dictionary();
-        long[] values = new long[size];
         BitSet nulls = new BitSet();
         for (Share share : shares) {
             int[] rows = share.rows();
@@ -137,10 +138,10 @@ final class Sorter {
                 }
             }
         }
-        return toCodes(values, nulls, dictionary);
+        return toCodes(nulls, dictionary);
     }
 
-    private static Codes toCodes(long[] values, BitSet nulls, Dictionary dictionary) {
+    private Codes toCodes(BitSet nulls, Dictionary dictionary) {
         Codes.Builder builder = new Codes.Builder(values.length, dictionary);
         for (int row = 0; row < values.length; row++) {
             if (nulls.get(row)) {
@@ -152,17 +153,24 @@ final class Sorter {
         return builder.build();
     }
 
-    /** Stops short once there is no room, and the run is then not used. */
-    private String[] copyText(SharedField field) throws IOException {
-        String[] texts = new String[size];
+    /** Empty if it is too wide. */
+    private Optional<Texts> copyText(SharedField field) throws IOException {
+        Texts texts = new Texts(size);
+        Object[] read = new Object[Batch.TARGET_ROWS];
         for (Share share : shares) {
-            Object[] read = new Object[bytes > roomBytes ? 0 : share.rows().length];
-            share.part().readText(field.column().name(), share.rows(), read.length, read, 0);
-            for (int i = 0; i < read.length; i++) {
-                texts[positions[share.first() + i]] = (String) read[i];
-                bytes += Projection.bytesOf((String) read[i]);
+            for (int from = 0; from < share.rows().length; from += read.length) {
+                int[] rows = Arrays.copyOfRange(share.rows(), from, Math.min(share.rows().length, from + read.length));
+                share.part().readText(field.column().name(), rows, rows.length, read, 0);
+                for (int i = 0; i < rows.length; i++) {
+                    texts.add((String) read[i]);
+                }
+                if (texts.bytes() > Math.min((long) MOST_TEXT_BYTES * size, roomBytes - bytes)) {
+                    return Optional.empty();
+                }
             }
         }
-        return texts;
+        Texts moved = texts.moved(positions);
+        bytes += moved.bytes();
+        return Optional.of(moved);
     }
 }

@@ -97,7 +97,10 @@ public final class ColumnScanner implements Scanner {
             return List.of();
         }
         List<RunReader> runs = projections.read(group, scan.keys().field(), needed);
-        return runs.stream().allMatch(scan::canRead) ? runs : List.of();
+        return runs.stream()
+                        .allMatch(run -> scan.canRead(run) && needed.stream().allMatch(run::holds))
+                ? runs
+                : List.of();
     }
 
     private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {

@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.Expr;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ConcurrentShardTest {
     private static final int DOCUMENTS = 700;
+    private static final int KEYS = 31;
     private static final long WRITES = Long.getLong("cutline.writes", 150_000);
 
     @TempDir
@@ -63,6 +66,67 @@ class ConcurrentShardTest {
             shard.close();
             Shard reopened = OneShard.open(store, folder);
             assertThat(check(store, reopened, reopened.maxSeqNo(), 1)).isTrue();
+        }
+    }
+
+    @Test
+    void projectionsAreExactWhileTheyFollowWritesAndAreReplaced() throws Exception {
+        ManualBackground background = new ManualBackground();
+        try (LuceneShardStore store =
+                        new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            Shard shard = OneShard.open(store, folder);
+            List<Future<?>> others = new ArrayList<>();
+            others.add(threads.submit(() -> {
+                while (!done) {
+                    background.pass(1);
+                    background.runAll();
+                    Thread.yield();
+                }
+            }));
+            for (int thread = 0; thread < 3; thread++) {
+                others.add(threads.submit(() -> {
+                    while (!done) {
+                        checkProjected(store, shard);
+                    }
+                }));
+            }
+            try {
+                for (long n = 0;
+                        (n < 20_000 || store.projectedScans() < 2_000)
+                                && others.stream().noneMatch(Future::isDone);
+                        n++) {
+                    shard.apply(
+                            new Shard.Stamp(n, 1, 0),
+                            OneShard.MAPPING,
+                            List.of(OneShard.document("d" + n % DOCUMENTS, n % KEYS)));
+                    checkProjected(store, shard);
+                }
+            } finally {
+                done = true;
+            }
+            for (Future<?> other : others) {
+                other.get();
+            }
+        }
+    }
+
+    /** Here write {@code n} sets the value {@code n % KEYS}. */
+    private static void checkProjected(ShardStore store, Shard shard) {
+        long seqNo = shard.maxSeqNo();
+        ScanSpec spec = OneShard.spec(Expr.TRUE, OneShard.keys(LongStream.of(seqNo % KEYS)));
+        if (seqNo >= 0 && shard.openReader(seqNo) instanceof Shard.Opened.Ready(ShardReader reader)) {
+            List<List<Object>> rows = new ArrayList<>();
+            try (reader) {
+                store.scanner(OneShard.INDEX, spec)
+                        .scanAll(List.of(reader), Optional.empty(), batch -> rows.addAll(Scans.boxed(batch)));
+            }
+            assertThat(rows)
+                    .as("at %d", seqNo)
+                    .containsExactlyInAnyOrderElementsOf(
+                            LongStream.iterate(seqNo, n -> n >= 0 && n > seqNo - DOCUMENTS, n -> n - KEYS)
+                                    .mapToObj(n -> List.<Object>of("d" + n % DOCUMENTS, "k" + n % KEYS, n % KEYS))
+                                    .toList());
         }
     }
 

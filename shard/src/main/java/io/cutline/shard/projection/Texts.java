@@ -1,0 +1,71 @@
+package io.cutline.shard.projection;
+
+import java.nio.charset.StandardCharsets;
+import org.apache.lucene.util.ArrayUtil;
+
+/** A column of text as UTF-8 in one array, which costs the collector nothing. One thread appends; others read a snapshot. */
+final class Texts {
+    private byte[] bytes;
+    /** Where each row starts, and then where the last ends. The end of a NULL row is inverted. */
+    private int[] bounds;
+
+    private int size;
+
+    Texts(int expectedRows) {
+        this(new byte[0], new int[expectedRows + 1], 0);
+    }
+
+    private Texts(byte[] bytes, int[] bounds, int size) {
+        this.bytes = bytes;
+        this.bounds = bounds;
+        this.size = size;
+    }
+
+    void add(String text) {
+        int start = bound(size);
+        byte[] utf8 = text == null ? new byte[0] : text.getBytes(StandardCharsets.UTF_8);
+        int end = Math.addExact(start, utf8.length);
+        bytes = ArrayUtil.grow(bytes, end);
+        bounds = ArrayUtil.grow(bounds, size + 2);
+        System.arraycopy(utf8, 0, bytes, start, utf8.length);
+        bounds[++size] = text == null ? ~end : end;
+    }
+
+    String get(int row) {
+        int start = bound(row);
+        int end = bounds[row + 1];
+        return end < 0 ? null : new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    }
+
+    /** The rows so far, which later additions leave alone. */
+    Texts snapshot() {
+        return new Texts(bytes, bounds, size);
+    }
+
+    /** A copy with each row at its new position. */
+    Texts moved(int[] positions) {
+        Texts moved = new Texts(new byte[bound(size)], new int[size + 1], size);
+        for (int row = 0; row < size; row++) {
+            moved.bounds[positions[row] + 1] = bound(row + 1) - bound(row);
+        }
+        for (int row = 0; row < size; row++) {
+            moved.bounds[row + 1] += moved.bounds[row];
+        }
+        for (int row = 0; row < size; row++) {
+            int to = positions[row];
+            System.arraycopy(bytes, bound(row), moved.bytes, moved.bound(to), bound(row + 1) - bound(row));
+            if (bounds[row + 1] < 0) {
+                moved.bounds[to + 1] = ~moved.bounds[to + 1];
+            }
+        }
+        return moved;
+    }
+
+    long bytes() {
+        return bytes.length + 4L * bounds.length;
+    }
+
+    private int bound(int at) {
+        return bounds[at] < 0 ? ~bounds[at] : bounds[at];
+    }
+}
