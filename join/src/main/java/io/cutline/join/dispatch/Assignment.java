@@ -1,6 +1,7 @@
 package io.cutline.join.dispatch;
 
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ final class Assignment {
     private final double nanosPerShard;
     private final long nowNanos;
     private final Map<String, Double> busyNanos = new HashMap<>();
+    private final Map<String, Integer> partsLeftByNode = new HashMap<>();
     private final Map<String, List<Part>> partsByNode = new LinkedHashMap<>();
 
     Assignment(Dispatcher dispatcher, Pace pace) {
@@ -30,12 +32,28 @@ final class Assignment {
         nowNanos = dispatcher.scheduler.nanoTime();
     }
 
-    /** Says whether any of these nodes could be asked. */
-    boolean add(Part part, List<String> candidates) {
+    /** Says whether each had a copy that could be asked. This node's own come first, so that it is likely to be among the few. */
+    boolean addAll(List<Part> parts, List<GroupInfo> groups) {
+        List<Part> ordered = new ArrayList<>();
+        for (Part part : parts) {
+            List<String> members = groups.get(part.group).members();
+            members.forEach(node -> partsLeftByNode.merge(node, 1, Integer::sum));
+            ordered.add(members.contains(dispatcher.transport.self()) ? 0 : ordered.size(), part);
+        }
+        boolean all = true;
+        for (int i = 0; i < ordered.size(); i++) {
+            List<String> members = groups.get(ordered.get(i).group).members();
+            all &= add(ordered.get(i), members, ordered.size() - i);
+            members.forEach(node -> partsLeftByNode.merge(node, -1, Integer::sum));
+        }
+        return all;
+    }
+
+    private boolean add(Part part, List<String> candidates, int partsLeft) {
         String best = null;
         double least = Double.POSITIVE_INFINITY;
         for (String node : candidates) {
-            double cost = part.mayAsk(node, nowNanos) ? cost(part, node) : Double.POSITIVE_INFINITY;
+            double cost = part.mayAsk(node, nowNanos) ? cost(part, node, partsLeft) : Double.POSITIVE_INFINITY;
             if (cost < least) {
                 best = node;
                 least = cost;
@@ -53,10 +71,16 @@ final class Assignment {
         return partsByNode;
     }
 
-    private double cost(Part part, String node) {
+    private double cost(Part part, String node, int partsLeft) {
         return busyNanos.computeIfAbsent(node, this::startingCost)
-                + (partsByNode.containsKey(node) ? 0 : NEW_NODE_NANOS)
+                + (partsByNode.containsKey(node) ? 0 : newNodeCost(node, partsLeft))
                 + (part.wasSetBackBy(node) ? SETBACK_NANOS : 0);
+    }
+
+    /** Parts that a node lacks will need yet another. This node needs no message. */
+    private double newNodeCost(String node, int partsLeft) {
+        double shareLacked = 1 - (double) partsLeftByNode.get(node) / partsLeft;
+        return NEW_NODE_NANOS * (shareLacked + (node.equals(dispatcher.transport.self()) ? 0.5 : 1));
     }
 
     private double startingCost(String node) {

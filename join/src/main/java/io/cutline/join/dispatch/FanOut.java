@@ -100,12 +100,10 @@ public final class FanOut implements AutoCloseable {
 
     private void askForIdleParts() {
         Assignment assignment = new Assignment(dispatcher, pace);
-        List<GroupInfo> groups = currentGroups();
-        for (Part part : unfinished) {
-            if (part.attempts.isEmpty()
-                    && !assignment.add(part, groups.get(part.group).members())) {
-                retryLater();
-            }
+        List<Part> idle =
+                unfinished.stream().filter(part -> part.attempts.isEmpty()).toList();
+        if (!assignment.addAll(idle, currentGroups())) {
+            retryLater();
         }
         assignment.partsByNode().forEach((node, parts) -> {
             dispatcher.earnHedge();
@@ -266,9 +264,7 @@ public final class FanOut implements AutoCloseable {
             return;
         }
         Assignment assignment = new Assignment(dispatcher, pace);
-        List<GroupInfo> groups = currentGroups();
-        attempt.unhedged()
-                .forEach(part -> assignment.add(part, groups.get(part.group).members()));
+        assignment.addAll(attempt.unhedged(), currentGroups());
         assignment.partsByNode().forEach((node, parts) -> {
             boolean promising = !dispatcher.peers.get(node).isSuspect();
             if (silent || (promising && dispatcher.spendHedge(suspect))) {
