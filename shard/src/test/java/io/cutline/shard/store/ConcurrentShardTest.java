@@ -79,9 +79,7 @@ class ConcurrentShardTest {
             List<Future<?>> others = new ArrayList<>();
             others.add(threads.submit(() -> {
                 while (!done) {
-                    background.pass(1);
                     background.runAll();
-                    Thread.yield();
                 }
             }));
             for (int thread = 0; thread < 3; thread++) {
@@ -100,6 +98,7 @@ class ConcurrentShardTest {
                             new Shard.Stamp(n, 1, 0),
                             OneShard.MAPPING,
                             List.of(OneShard.document("d" + n % DOCUMENTS, n % KEYS)));
+                    background.pass(n % 20 == 0 ? 1 : 0);
                     checkProjected(store, shard);
                 }
             } finally {
