@@ -49,12 +49,12 @@ public final class Dictionary {
      * all the values in a loop of its own, where the misses overlap.
      */
     public long[] findAll(Object[] wanted) {
-        int[] guesses = new int[wanted.length];
-        Arrays.setAll(guesses, i -> wanted[i].hashCode());
-        Arrays.setAll(guesses, i -> probe(guesses[i], null));
+        int[] guesses = guess(wanted);
         String[] known = values;
         int[] lengths = new int[wanted.length];
-        Arrays.setAll(lengths, i -> guesses[i] == NONE ? NONE : known[guesses[i]].length());
+        for (int i = 0; i < wanted.length; i++) {
+            lengths[i] = guesses[i] == NONE ? NONE : known[guesses[i]].length();
+        }
         long[] codes = new long[wanted.length];
         int count = 0;
         for (int i = 0; i < wanted.length; i++) {
@@ -66,6 +66,31 @@ public final class Dictionary {
             }
         }
         return Arrays.copyOf(codes, count);
+    }
+
+    /** For each value, some code with its hash. {@link #NONE} only if the value is absent. */
+    private int[] guess(Object[] wanted) {
+        int known = size;
+        int[] slots = table;
+        int[] knownHashes = hashes;
+        int[] wantedHashes = new int[wanted.length];
+        for (int i = 0; i < wanted.length; i++) {
+            wantedHashes[i] = ((String) wanted[i]).hashCode();
+        }
+        int[] guesses = new int[wanted.length];
+        for (int i = 0; i < wanted.length; i++) {
+            guesses[i] = Math.min(slots[Hashing.slot(wantedHashes[i], slots.length)], known) - 1;
+        }
+        int[] foundHashes = new int[wanted.length];
+        for (int i = 0; i < wanted.length; i++) {
+            foundHashes[i] = knownHashes[Math.max(guesses[i], 0)];
+        }
+        for (int i = 0; i < wanted.length; i++) {
+            if (guesses[i] != NONE && foundHashes[i] != wantedHashes[i]) {
+                guesses[i] = probe(wantedHashes[i], null);
+            }
+        }
+        return guesses;
     }
 
     /** The value's code, which is added if it is new and there is room. */

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** A shard's parts at some moment, read as of a number that they had reached. */
 public final class PartsReader implements ShardReader {
     private final LiveShard source;
+    private final int group;
     private final long seqNo;
     private final List<Part> parts;
     private final Runnable release;
@@ -15,6 +16,7 @@ public final class PartsReader implements ShardReader {
     /** @param release lets go of the segments' files */
     public PartsReader(LiveShard source, long seqNo, List<Part> parts, Runnable release) {
         this.source = source;
+        this.group = source.settings().group();
         this.seqNo = seqNo;
         this.parts = parts;
         this.release = release;
@@ -35,7 +37,7 @@ public final class PartsReader implements ShardReader {
 
     @Override
     public int group() {
-        return source.settings().group();
+        return group;
     }
 
     public LiveShard source() {
