@@ -5,10 +5,14 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
-/** The readers of one request, and the shards for which this node has none. */
+/** The readers of one request, and the shards for which this node has none. Once open, they can be shared. */
 final class Readers implements AutoCloseable {
     private static final int WAITS_FOR_LAGGING_COPY = 4;
     private static final Duration WAIT = Duration.ofMillis(1);
@@ -20,17 +24,44 @@ final class Readers implements AutoCloseable {
         }
     }
 
+    /** One shard that stands for its group. */
+    private record Witness(int number, Shard shard) {}
+
     private final List<Position> opened = new ArrayList<>();
     private final List<Cursor> unopened = new ArrayList<>();
     private final List<ScanReply.Refusal> refusals = new ArrayList<>();
+    private final Map<Integer, Witness> witnesses = new HashMap<>();
+    private final AtomicInteger users = new AtomicInteger(1);
     private int waits;
 
-    void open(LocalShards shards, Fragment.Target target, List<Cursor> cursors) {
-        for (Cursor cursor : cursors) {
-            shards.shard(target.index(), target.epoch(), cursor.shard())
-                    .ifPresentOrElse(
-                            shard -> open(shard, cursor), () -> refuse(cursor, ScanReply.Reason.NO_TRUSTED_COPY));
+    private Readers() {}
+
+    static Readers open(LocalShards shards, Fragment.Target target, List<Cursor> cursors) {
+        Readers readers = new Readers();
+        try {
+            for (Cursor cursor : cursors) {
+                shards.shard(target.index(), target.epoch(), cursor.shard())
+                        .ifPresentOrElse(
+                                shard -> readers.open(shard, cursor),
+                                () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_COPY));
+            }
+            return readers;
+        } catch (RuntimeException | Error e) {
+            readers.close();
+            throw e;
         }
+    }
+
+    /** Whether the copies that these were opened on are still here, and trusted. A group's shards come and go together. */
+    boolean areStillServed(LocalShards shards, Fragment.Target target) {
+        return witnesses.values().stream()
+                .allMatch(witness -> shards.shard(target.index(), target.epoch(), witness.number())
+                        .equals(Optional.of(witness.shard())));
+    }
+
+    /** Adds a user, who must close them too. False if the last one has already. */
+    boolean tryShare() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
     private void open(Shard shard, Cursor cursor) {
@@ -40,7 +71,10 @@ final class Readers implements AutoCloseable {
             LockSupport.parkNanos(WAIT.toNanos());
         }
         switch (shard.openReader(cursor.rewindTo())) {
-            case Shard.Opened.Ready(var reader) -> opened.add(new Position(cursor, reader, shard.count()));
+            case Shard.Opened.Ready(var reader) -> {
+                opened.add(new Position(cursor, reader, shard.count()));
+                witnesses.computeIfAbsent(reader.group(), _ -> new Witness(cursor.shard(), shard));
+            }
             case Shard.Opened.Behind _ -> refuse(cursor, ScanReply.Reason.BEHIND);
             case Shard.Opened.Expired _ -> refuse(cursor, ScanReply.Reason.EXPIRED);
         }
@@ -65,6 +99,8 @@ final class Readers implements AutoCloseable {
 
     @Override
     public void close() {
-        opened.forEach(position -> position.reader().close());
+        if (users.decrementAndGet() == 0) {
+            opened.forEach(position -> position.reader().close());
+        }
     }
 }

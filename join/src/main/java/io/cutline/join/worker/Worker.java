@@ -18,12 +18,12 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs fragments on this node's shards, for any coordinator. It holds readers only while it makes a page. */
+/** Runs fragments on this node's shards, for any coordinator. It holds readers for at most a second after a page. */
 public final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
 
-    private final LocalShards shards;
+    private final SharedReaders sharedReaders;
     private final ShardStore store;
     private final Fragments fragments;
     private final Cores cores;
@@ -38,12 +38,13 @@ public final class Worker implements AutoCloseable {
             Supplier<Memory> accounts,
             int cores,
             long pageBytes) {
-        this.shards = shards;
+        this.sharedReaders = new SharedReaders(shards);
         this.store = store;
         this.cores = new Cores(cores);
         this.pageBytes = pageBytes;
         fragments = new Fragments(store, accounts, scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
+        scheduler.repeat(SWEEP_PAUSE, sharedReaders::dropAll);
     }
 
     public void serve(Transport transport) {
@@ -58,8 +59,7 @@ public final class Worker implements AutoCloseable {
 
     /** Samples a scan on the caller's thread, from those of these shards that are here. */
     public Sample sample(Fragment.Target target, ScanSpec scan, List<Cursor> cursors) {
-        try (Readers readers = new Readers()) {
-            readers.open(shards, target, cursors);
+        try (Readers readers = sharedReaders.open(target, cursors)) {
             return readers.opened().isEmpty()
                     ? Sample.NONE
                     : new Slice(readers.opened()).sample(store.scanner(target.index(), scan));
@@ -103,12 +103,14 @@ public final class Worker implements AutoCloseable {
     private ScanReply.Page page(ScanRequest request, Fragments.Entry entry, BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
-        try (Readers readers = new Readers()) {
+        try {
             OpenFragment fragment = entry.open();
-            readers.open(shards, fragment.fragment().target(), request.cursors());
-            ScanReply.Page page = new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch);
-            moreToCome = (!page.remaining().isEmpty() || entry.isLarge()) && !abandoned.getAsBoolean();
-            return page;
+            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
+                ScanReply.Page page =
+                        new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch);
+                moreToCome = (!page.remaining().isEmpty() || entry.isLarge()) && !abandoned.getAsBoolean();
+                return page;
+            }
         } finally {
             entry.leave(moreToCome);
         }
@@ -117,5 +119,6 @@ public final class Worker implements AutoCloseable {
     @Override
     public void close() {
         cores.close();
+        sharedReaders.dropAll();
     }
 }
