@@ -94,7 +94,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         validate();
-        try (Target target = cluster.open(profile);
+        try (Target target = cluster.open(profile, fault.cutsLinks());
                 var router = new Router(target.nodes())) {
             generatorCores.ifPresent(Processes::pinSelf);
             var records = new Records(recordsFolder.orElseGet(target::recordsFolder));

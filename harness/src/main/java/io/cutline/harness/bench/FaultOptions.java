@@ -1,24 +1,32 @@
 package io.cutline.harness.bench;
 
 import io.cutline.harness.load.Schedule;
+import io.cutline.harness.local.Links;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.report.Outage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** A node's failure and return during the timed part. */
 final class FaultOptions {
+    private static final long SLOW_STOPPED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+    private static final long SLOW_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     @Option(
             names = "--fault",
-            paramLabel = "kill|pause",
+            paramLabel = "kill|pause|slow|partition",
             description = "Does this to one node in the timed part, and brings it back.")
     Optional<Outage.Kind> kind = Optional.empty();
 
     @Option(names = "--fault-node", paramLabel = "N", description = "Its number, from 0 (default: drawn at random).")
     Optional<Integer> node = Optional.empty();
+
+    @Option(names = "--fault-assembler", description = "Aims at the node that assembles cuts instead.")
+    boolean atAssembler;
 
     @Option(
             names = "--fault-at",
@@ -32,27 +40,63 @@ final class FaultOptions {
             description = "For how long (default: a third of the timed part).")
     Optional<Integer> seconds = Optional.empty();
 
+    boolean cutsLinks() {
+        return kind.equals(Optional.of(Outage.Kind.PARTITION));
+    }
+
     /** Blocks until the node is back. Gives no outage if none was asked for. */
     List<Outage> inject(Target target, Schedule schedule, RandomGenerator random) {
-        if (kind.isEmpty() || !(target instanceof Target.Own(LocalCluster cluster))) {
+        if (kind.isEmpty() || !(target instanceof Target.Own own)) {
             return List.of();
         }
-        boolean kill = kind.get() == Outage.Kind.KILL;
-        int victim = node.orElse(random.nextInt(cluster.nodes().size()));
+        int drawn = node.orElse(random.nextInt(own.nodes().size()));
         schedule.sleepUntil(at.map(TimeUnit.SECONDS::toNanos).orElse(schedule.end() / 4));
+        int victim = atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
         long from = schedule.now();
-        if (kill) {
-            cluster.kill(victim);
-        } else {
+        long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(schedule.end() / 3);
+        Runnable undo = harm(own, victim, schedule, until);
+        schedule.sleepUntil(until);
+        long back = schedule.now();
+        undo.run();
+        return List.of(new Outage(kind.get(), victim, from, back));
+    }
+
+    /** Gives the way to undo it. */
+    private Runnable harm(Target.Own target, int victim, Schedule schedule, long until) {
+        LocalCluster cluster = target.cluster();
+        return switch (kind.orElseThrow()) {
+            case KILL -> {
+                cluster.kill(victim);
+                yield () -> cluster.startNode(victim);
+            }
+            case PAUSE -> {
+                cluster.pause(victim);
+                yield () -> cluster.resume(victim);
+            }
+            case SLOW -> {
+                stutter(cluster, victim, schedule, until);
+                yield () -> cluster.resume(victim);
+            }
+            case PARTITION -> {
+                Links links = target.links().orElseThrow();
+                IntStream.range(0, cluster.nodes().size())
+                        .filter(other -> other != victim)
+                        .forEach(other -> {
+                            links.set(victim, other, new Links.Condition.Cut());
+                            links.set(other, victim, new Links.Condition.Cut());
+                        });
+                yield links::heal;
+            }
+        };
+    }
+
+    private static void stutter(LocalCluster cluster, int victim, Schedule schedule, long until) {
+        cluster.pause(victim);
+        while (schedule.now() + SLOW_STOPPED_NANOS + SLOW_RUNNING_NANOS < until) {
+            schedule.sleepUntil(schedule.now() + SLOW_STOPPED_NANOS);
+            cluster.resume(victim);
+            schedule.sleepUntil(schedule.now() + SLOW_RUNNING_NANOS);
             cluster.pause(victim);
         }
-        schedule.sleepUntil(from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(schedule.end() / 3));
-        long back = schedule.now();
-        if (kill) {
-            cluster.startNode(victim);
-        } else {
-            cluster.resume(victim);
-        }
-        return List.of(new Outage(kind.get(), victim, from, back));
     }
 }

@@ -1,9 +1,11 @@
 package io.cutline.harness.bench;
 
 import io.cutline.harness.client.Node;
+import io.cutline.harness.local.Links;
 import io.cutline.harness.local.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The cluster under test. */
 sealed interface Target extends AutoCloseable {
@@ -15,8 +17,8 @@ sealed interface Target extends AutoCloseable {
     @Override
     default void close() {}
 
-    /** Started for this run, and stopped with it. */
-    record Own(LocalCluster cluster) implements Target {
+    /** Started for this run, and stopped with it. It has links only if they are to be cut. */
+    record Own(LocalCluster cluster, Optional<Links> links, Runnable stop) implements Target {
         @Override
         public List<Node> nodes() {
             return cluster.nodes();
@@ -29,7 +31,7 @@ sealed interface Target extends AutoCloseable {
 
         @Override
         public void close() {
-            cluster.close();
+            stop.run();
         }
     }
 

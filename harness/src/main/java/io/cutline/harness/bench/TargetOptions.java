@@ -1,13 +1,16 @@
 package io.cutline.harness.bench;
 
 import io.cutline.harness.client.Addresses;
+import io.cutline.harness.local.Folders;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.harness.local.Rig;
 import io.cutline.harness.workload.Profile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -50,7 +53,8 @@ final class TargetOptions {
         return cluster.isEmpty() && addresses.nodes().isEmpty();
     }
 
-    Target open(Profile profile) {
+    /** @param relayed whether the nodes must reach each other through links that can be cut */
+    Target open(Profile profile, boolean relayed) {
         if (cluster.isPresent()) {
             return new Target.Described(
                     Files.isDirectory(cluster.get()) ? cluster.get().resolve("cluster.json") : cluster.get());
@@ -58,12 +62,30 @@ final class TargetOptions {
         if (!addresses.nodes().isEmpty()) {
             return new Target.Addressed(addresses.nodes());
         }
-        LocalCluster.Builder builder = LocalCluster.ofNodes(nodes.orElse(profile == Profile.SMALL ? 3 : 6));
+        int count = nodes.orElse(profile == Profile.SMALL ? 3 : 6);
+        return relayed ? startRig(count) : start(count);
+    }
+
+    private Target startRig(int count) {
+        Path folder = dir.orElseGet(Folders::temporary).toAbsolutePath();
+        var rig = new Rig(new Rig.Settings(
+                count, folder, basePort, heap.orElse("3g"), nodeCores, properties, Set.of(Rig.Part.LINKS)));
+        return new Target.Own(rig.cluster(), Optional.of(rig.links()), () -> {
+            rig.close();
+            if (dir.isEmpty()) {
+                Folders.delete(folder);
+            }
+        });
+    }
+
+    private Target start(int count) {
+        LocalCluster.Builder builder = LocalCluster.ofNodes(count);
         heap.ifPresent(builder::heap);
         dir.ifPresent(builder::dir);
         basePort.ifPresent(builder::basePort);
         nodeCores.ifPresent(builder::cores);
         properties.forEach(builder::property);
-        return new Target.Own(builder.start());
+        LocalCluster started = builder.start();
+        return new Target.Own(started, Optional.empty(), started::close);
     }
 }

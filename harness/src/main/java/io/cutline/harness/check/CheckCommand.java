@@ -113,7 +113,7 @@ public final class CheckCommand implements Callable<Integer> {
         List<Fault> plan = plan(random);
         Set<Rig.Part> parts =
                 plan.stream().flatMap(fault -> fault.needs().stream()).collect(Collectors.toSet());
-        try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, properties, parts))) {
+        try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts))) {
             return new Run(rig.cluster().nodes(), load, seed, folder)
                     .under((notebook, awaitRecovery) -> new Nemesis(
                                     rig, notebook, Duration.ofSeconds(faultSeconds), random)

@@ -133,6 +133,16 @@ public final class LocalCluster implements AutoCloseable {
         return nodes.stream().map(Node::name).toList().indexOf(name);
     }
 
+    /** The node that has a role, named as in {@code _cat/nodes}. */
+    public Optional<Integer> holderOf(String role) {
+        return rest(0).get("/_cat/nodes?format=json")
+                .require()
+                .valueStream()
+                .filter(row -> row.path(role).asBoolean())
+                .map(row -> numberOf(row.path("name").asText()))
+                .findFirst();
+    }
+
     public RestClient rest(int node) {
         return node(node).rest();
     }
@@ -256,7 +266,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void launch(List<String> command) {
-        options.cores.ifPresent(cores -> command.addAll(0, List.of("taskset", "-c", cores)));
+        options.cores.ifPresent(cores -> Processes.pin(command, cores));
         var builder = new ProcessBuilder(command);
         if (!options.jvmOptions.isEmpty()) {
             builder.environment()

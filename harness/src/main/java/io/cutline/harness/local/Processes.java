@@ -30,6 +30,11 @@ public final class Processes {
         return command;
     }
 
+    /** Makes a command run on some cores only. */
+    static void pin(List<String> command, String cores) {
+        command.addAll(0, List.of("taskset", "-c", cores));
+    }
+
     /** Confines this JVM to some cores, such as {@code 24-31}. Needs {@code taskset}. */
     public static void pinSelf(String cores) {
         new Processes()

@@ -60,12 +60,16 @@ public final class Rig implements AutoCloseable {
         }
     }
 
-    /** @param properties system properties for every node */
+    /**
+     * @param cores that the nodes share, such as {@code 0-23}
+     * @param properties system properties for every node
+     */
     public record Settings(
             int nodes,
             Path dir,
             Optional<Integer> basePort,
             String heap,
+            Optional<String> cores,
             Map<String, String> properties,
             Set<Part> parts) {}
 
@@ -135,6 +139,7 @@ public final class Rig implements AutoCloseable {
                 "--advertise=" + name(node),
                 "--sql-port=" + sqlPort(node),
                 "--http-port=" + httpPort(node)));
+        settings.cores().ifPresent(cores -> Processes.pin(command.command(), cores));
         var flags = new StringBuilder("-Djdk.net.hosts.file=" + writeHosts(node));
         settings.properties().forEach((name, value) -> flags.append(" -D%s=%s".formatted(name, value)));
         command.environment().merge("CUTLINE_JAVA_OPTS", flags.toString(), (a, b) -> a + " " + b);
