@@ -9,6 +9,7 @@ import io.cutline.join.spill.Spill;
  * @param nodeMemoryBytes {@code cutline.node_query_memory}: what all queries may hold on it
  * @param maxRunning {@code cutline.max_running_queries}: how many it coordinates at once
  * @param maxQueued {@code cutline.max_queued_queries}: how many more may wait
+ * @param cores {@code cutline.cores}: how many of the machine's its scans should use
  * @param pageBytes about how much a worker gathers before it replies
  * @param shareRows {@code cutline.share_rows}: a join's driving side is divided among nodes in shares of at least this many
  */
@@ -51,7 +52,7 @@ public record JoinSettings(
     /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */
     public static JoinSettings fromSystem() {
         long heap = Runtime.getRuntime().maxMemory();
-        int cores = Runtime.getRuntime().availableProcessors();
+        int cores = Integer.getInteger("cutline.cores", Runtime.getRuntime().availableProcessors());
         long queryBytes = Long.getLong("cutline.query_memory", heap / 10 * 3);
         return new JoinSettings(
                 queryBytes,

@@ -9,15 +9,18 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The threads that scan. A request gets one at once, so a light query never queues behind a heavy one. Work that has
- * gone on for long must take turns, with no more such threads running than there are cores.
+ * The threads that scan. A request's first turn comes from one queue and its later turns from another, so a light query
+ * does not wait for a heavy one. Each queue runs about as many threads as there are cores: hundreds at once would starve
+ * the writes, and the compiler that could end the overload.
  */
 final class Cores implements AutoCloseable {
     private static final int MOST_THREADS = 512;
+    private static final int LEAST_FIRST_TURNS = 4;
     private static final long LIGHT_NANOS = Duration.ofMillis(50).toNanos();
     private static final long TURN_NANOS = Duration.ofMillis(5).toNanos();
 
     private final int count;
+    private final Semaphore firstTurns;
     private final Semaphore turns;
     private final ExecutorService threads = new ThreadPoolExecutor(
             0,
@@ -29,6 +32,7 @@ final class Cores implements AutoCloseable {
 
     Cores(int count) {
         this.count = count;
+        firstTurns = new Semaphore(Math.max(count, LEAST_FIRST_TURNS), true);
         turns = new Semaphore(count, true);
     }
 
@@ -36,8 +40,9 @@ final class Cores implements AutoCloseable {
         return count;
     }
 
+    /** How many more threads one request may use. None while others wait for their first turn. */
     int free() {
-        return turns.availablePermits();
+        return firstTurns.hasQueuedThreads() ? 0 : turns.availablePermits();
     }
 
     /** Says whether there was a thread for it. */
@@ -53,30 +58,32 @@ final class Cores implements AutoCloseable {
     /** One thread's use of a core. */
     final class Turn implements AutoCloseable {
         private long allowedNanos;
-        private long sinceNanos = System.nanoTime();
-        private boolean held;
+        private long sinceNanos;
+        private Semaphore held;
 
+        /** Waits for the turn. */
         Turn(boolean heavy) {
-            allowedNanos = heavy ? 0 : LIGHT_NANOS;
+            take(heavy ? turns : firstTurns, heavy ? TURN_NANOS : LIGHT_NANOS);
         }
 
         /** Waits for the next turn if this one is over. */
         void renew() {
             if (System.nanoTime() - sinceNanos >= allowedNanos) {
                 close();
-                turns.acquireUninterruptibly();
-                held = true;
-                sinceNanos = System.nanoTime();
-                allowedNanos = TURN_NANOS;
+                take(turns, TURN_NANOS);
             }
+        }
+
+        private void take(Semaphore queue, long nanos) {
+            queue.acquireUninterruptibly();
+            held = queue;
+            sinceNanos = System.nanoTime();
+            allowedNanos = nanos;
         }
 
         @Override
         public void close() {
-            if (held) {
-                held = false;
-                turns.release();
-            }
+            held.release();
         }
     }
 

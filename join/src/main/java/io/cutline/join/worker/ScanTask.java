@@ -35,6 +35,7 @@ final class ScanTask {
     private final Deque<Slice> waiting = new ArrayDeque<>();
     private final List<Batch> rows = new ArrayList<>();
     private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
+    private long workingSinceNanos;
     private long rowBytes;
     private long docsVisited;
     private boolean begun;
@@ -71,6 +72,9 @@ final class ScanTask {
 
     private void work(boolean helper) {
         try (Cores.Turn turn = cores.new Turn(helper)) {
+            if (!helper) {
+                workingSinceNanos = System.nanoTime();
+            }
             for (Slice slice = take(); slice != null; slice = take()) {
                 Context context = new Context(
                         memory.part(),
@@ -80,7 +84,7 @@ final class ScanTask {
                 checkpoint(turn);
                 Slice.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
                 add(outcome, context.memory().used());
-                if (!helper && helpers.isEmpty() && System.nanoTime() - startNanos > ALONE_NANOS) {
+                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
                     callHelpers();
                 }
             }
@@ -112,7 +116,7 @@ final class ScanTask {
 
     /** The next slice, or null once it is time to reply. */
     private synchronized Slice take() {
-        boolean enough = overflowed || rowBytes > pageBytes || System.nanoTime() - startNanos > PAGE_NANOS;
+        boolean enough = overflowed || rowBytes > pageBytes || System.nanoTime() - workingSinceNanos > PAGE_NANOS;
         if (begun && enough) {
             return null;
         }

@@ -46,7 +46,7 @@ final class Processes {
             environment.put("CUTLINE_HEAP", layout.heap());
         }
         environment.putIfAbsent("CUTLINE_HEAP", defaultHeap(layout.nodes().size()));
-        environment.merge("CUTLINE_JAVA_OPTS", gcThreads(layout.nodes().size()), (given, ours) -> ours + " " + given);
+        environment.merge("CUTLINE_JAVA_OPTS", coreFlags(layout.nodes().size()), (given, ours) -> ours + " " + given);
         Files.writeString(
                 Path.of(node.log()), NodeLog.START + "\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         return node.withPid(builder.start().pid());
@@ -112,8 +112,10 @@ final class Processes {
         return Math.clamp(memoryMb / 2 / nodes, MIN_DEFAULT_HEAP_MB, MAX_DEFAULT_HEAP_MB) + "m";
     }
 
-    /** Left alone, each JVM would take the whole machine for its collections. */
-    private static String gcThreads(int nodes) {
-        return "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors() / nodes, 2, 8);
+    /** Left alone, each node would take the whole machine. It gets twice its share, as the others are not always busy. */
+    private static String coreFlags(int nodes) {
+        int machine = Runtime.getRuntime().availableProcessors();
+        int cores = Math.clamp(2L * machine / nodes, 1, machine);
+        return "-XX:ParallelGCThreads=" + Math.clamp(cores, 2, 8) + " -Dcutline.cores=" + cores;
     }
 }
