@@ -120,7 +120,7 @@ public final class ClusterNode implements AutoCloseable {
         return discovery.roster().map(Roster::cluster);
     }
 
-    public Transport transport() {
+    public NettyTransport transport() {
         return transport;
     }
 

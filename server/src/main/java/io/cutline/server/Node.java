@@ -113,7 +113,7 @@ public final class Node implements AutoCloseable {
 
     private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
         cuts.start();
-        Thread.ofPlatform().name("warm-up").daemon().start(sessions::warmUp);
+        WarmUp.run(cluster, config.seeds(), sessions);
         long budgetBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
         Budget bodies = new Budget(budgetBytes);
         measure(bodies);

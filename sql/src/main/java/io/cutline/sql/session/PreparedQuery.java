@@ -24,6 +24,10 @@ final class PreparedQuery implements Prepared {
         this.planned = compiler.compile(tokens, declared, watch);
     }
 
+    List<Token> tokens() {
+        return tokens;
+    }
+
     Planned planned() {
         return planned;
     }

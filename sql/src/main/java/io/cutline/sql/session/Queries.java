@@ -62,6 +62,12 @@ final class Queries implements QueryResult.Owner {
                 watch.close();
                 return TextResult.of("EXPLAIN", query.columns(), List.of(lines), snapshot.report());
             }
+            if (!compiled.indices().isEmpty()) {
+                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
+                host.recent()
+                        .note(new RecentQueries.Sample(
+                                query.tokens(), run.params().subList(0, values.size())));
+            }
             result = new QueryResult(host.engine().start(run), compiled.columns(), snapshot, watch, this);
         } catch (RuntimeException e) {
             snapshot.close();

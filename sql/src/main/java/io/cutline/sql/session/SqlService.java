@@ -12,6 +12,7 @@ import io.cutline.join.Engine;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.Lexer;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,13 @@ import java.util.UUID;
 public final class SqlService implements Sessions {
     /** What a node's sessions share. */
     record Host(
-            Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock, Compiler compiler) {}
+            Catalog catalog,
+            Cuts cuts,
+            Engine engine,
+            Scheduler scheduler,
+            InstantSource clock,
+            Compiler compiler,
+            RecentQueries recent) {}
 
     private static final int WARM_UP_ROUNDS = 100;
 
@@ -34,12 +41,22 @@ public final class SqlService implements Sessions {
     private final Host host;
 
     public SqlService(Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock) {
-        this.host = new Host(catalog, cuts, engine, scheduler, clock, new Compiler(catalog));
+        this.host =
+                new Host(catalog, cuts, engine, scheduler, clock, new Compiler(catalog), new RecentQueries(scheduler));
     }
 
     @Override
     public Session open(Map<String, String> startup) {
         return new SqlSession(host, new Settings(startup));
+    }
+
+    public RecentQueries.Samples recentQueries() {
+        return host.recent().samples();
+    }
+
+    /** Runs a {@link Rehearsal}, and says how many queries were answered. */
+    public int rehearse(List<RecentQueries.Sample> samples, Duration limit) {
+        return new Rehearsal(host, samples, limit).run();
     }
 
     /** Plans some queries over an imaginary index, so that no client waits for Calcite to load. Takes a second or two. */

@@ -70,11 +70,15 @@ final class SqlSession implements Session {
             } else if (!Parser.startsQuery(statements.getFirst())) {
                 return parseCommand(statements.getFirst(), types);
             }
-            transaction.requireNotFailed();
-            try (Watch watch = queries.watch()) {
-                return new PreparedQuery(compiler, statements.getFirst(), types, true, watch);
-            }
+            return prepareQuery(statements.getFirst(), types);
         });
+    }
+
+    Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
+        transaction.requireNotFailed();
+        try (Watch watch = queries.watch()) {
+            return new PreparedQuery(compiler, tokens, declared, true, watch);
+        }
     }
 
     private static PreparedCommand parseCommand(List<Token> tokens, List<Type> declared) {

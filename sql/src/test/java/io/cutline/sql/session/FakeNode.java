@@ -16,7 +16,6 @@ import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -28,14 +27,15 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** What a session stands on: a catalog, cuts and timers that the test moves, and an engine that runs nothing. */
 final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
-    final List<Engine.Query> queries = new ArrayList<>();
-    final List<Wanted> wanted = new ArrayList<>();
+    final List<Engine.Query> queries = new CopyOnWriteArrayList<>();
+    final List<Wanted> wanted = new CopyOnWriteArrayList<>();
     /** Gets an element each time that a session begins to wait, for a cut or for rows. */
     final BlockingQueue<String> waits = new LinkedBlockingQueue<>();
 

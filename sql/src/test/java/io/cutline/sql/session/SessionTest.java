@@ -56,6 +56,28 @@ class SessionTest {
     }
 
     @Test
+    void anotherNodeRehearsesRecentQueriesAndSkipsThoseThatFail() {
+        run("SELECT 1; SELECT count(*) FROM orders WHERE buyer_id = 7; SELECT count(*) FROM buyers");
+        run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
+        session.execute(session.prepare("SELECT 1 FROM orders WHERE status = $1", List.of()), List.of("open"))
+                .close();
+        var codec = Rehearsal.RECENT.reply();
+        List<RecentQueries.Sample> samples =
+                codec.decode(codec.encode(service.recentQueries())).all();
+        assertThat(samples).hasSize(3);
+
+        FakeNode returning = new FakeNode();
+        returning.drop("buyers");
+        assertThat(returning.service().rehearse(samples, Duration.ofHours(1))).isPositive();
+        assertThat(returning.queries.stream()
+                        .map(query -> query.params().getFirst().value().toString())
+                        .distinct())
+                .containsExactlyInAnyOrder("7", "open");
+        assertThat(returning.holdsNothing()).isTrue();
+        assertThat(returning.service().rehearse(samples, Duration.ZERO)).isZero();
+    }
+
+    @Test
     void aRollbackUndoesSetAndAnyEndUndoesSetLocal() {
         assertThat(run("BEGIN; SET statement_timeout = 2000; ROLLBACK; SHOW statement_timeout"))
                 .endsWith("5min");
