@@ -70,6 +70,7 @@ final class TargetOptions {
         Path folder = dir.orElseGet(Folders::temporary).toAbsolutePath();
         var rig = new Rig(new Rig.Settings(
                 count, folder, basePort, heap.orElse("3g"), nodeCores, properties, Set.of(Rig.Part.LINKS)));
+        rig.cluster().awaitGreen();
         return new Target.Own(rig.cluster(), Optional.of(rig.links()), () -> {
             rig.close();
             if (dir.isEmpty()) {
