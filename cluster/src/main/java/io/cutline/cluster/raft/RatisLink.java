@@ -110,10 +110,22 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
 
     /** A leader tells a removed candidate to shut down, but closing a copy is for its owner. */
     private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) {
-        return call(Calls.VOTE, request.getServerRequest().getReplyId(), request.toByteArray())
+        ByteString peer = request.getServerRequest().getReplyId();
+        return (request.getPreVote() ? hearFrom(peer) : CompletableFuture.completedFuture(null))
+                .thenCompose(_ -> call(Calls.VOTE, peer, request.toByteArray()))
                 .thenApply(bytes -> Futures.unchecked(() -> RequestVoteReplyProto.parseFrom(bytes)).toBuilder()
                         .setShouldShutdown(false)
                         .build());
+    }
+
+    /** Granting a pre-vote restarts the peer's election timer, so a copy that cannot hear the answer must not ask. */
+    private CompletableFuture<?> hearFrom(ByteString peer) {
+        return wiring.transport()
+                .call(
+                        peer.toStringUtf8(),
+                        RollCall.REPORT,
+                        wiring.group(),
+                        wiring.settings().electionTimeout());
     }
 
     private static CompletableFuture<RequestVoteReplyProto> answer(
