@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * still be applied later, but then after every cut that has been read so far.
  */
 public final class Doubts {
-    private static final int READERS = 16;
+    private static final int READERS = 128;
     private static final int NOT_FOUND = 404;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
