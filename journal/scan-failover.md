@@ -68,7 +68,7 @@ suggests that those were coordinated by the restarted node itself, but that was 
 
 ## Heavy beside light
 
-Each request gets a thread at once. One that has run for 50 ms must take 5 ms turns, with no more such threads running
+Each request gets a thread at once, though [not always a core](tail-latency.md). One that has run for 50 ms must take 5 ms turns, with no more such threads running
 than there are cores. Turns change only between batches, so a scan that matches nothing keeps its core for a slice of up
 to 2.5 million documents, or one larger shard. Light queries beside a heavy one have not been measured.
 
