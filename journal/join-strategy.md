@@ -95,5 +95,5 @@ at work, scan threads took 17 CPU-ms a join and coordinators 5. In one profile o
 was about 40% of a node, and the workers' join and aggregation 12%.
 
 Next to try: fetch the table's wide columns last; answer an anti join with a bitmap over the table's keys; fill
-independent tables at once; partial aggregates below a union. Nothing spills, so a table, sort or aggregate that outgrows
-`cutline.query_memory` fails with 53200.
+independent tables at once; partial aggregates below a union. What outgrows memory is the subject of
+[big joins](big-joins.md).
