@@ -44,19 +44,12 @@ final class Flows {
     private void runDivided(Division division, Sink out) {
         Sink merge = context.open(division.merge(), out);
         Branch results = new Branch(merge);
-        shares.run(
-                division,
-                context,
-                results,
-                share -> new Flows(
-                                share,
-                                scans,
-                                shares,
-                                context.memory(),
-                                context.spill().orElseThrow(),
-                                context.checkpoint())
-                        .run(share.answer(), results));
+        shares.run(division, context, results, share -> flowsOf(share).run(share.answer(), results));
         merge.finish();
+    }
+
+    private Flows flowsOf(Strategy other) {
+        return new Flows(other, scans, shares, context.memory(), context.spill().orElseThrow(), context.checkpoint());
     }
 
     private void runWhole(Flow flow, Sink out) {

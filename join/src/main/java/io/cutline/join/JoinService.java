@@ -8,11 +8,13 @@ import io.cutline.join.admission.Admission;
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.SpillFolder;
+import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Worker;
 import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -72,8 +74,11 @@ public final class JoinService implements Engine, AutoCloseable {
     @Override
     public List<String> explain(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
-            Scans scans = new Scans(coordinator, query, new Control(), memory, false);
-            return new Explanation(scans.plan(), query, Optional.empty()).lines();
+            Control control = new Control();
+            Strategy strategy = new Scans(coordinator, query, control, memory, false).plan();
+            List<String> lines = new ArrayList<>(new Explanation(strategy, query, Optional.empty()).lines());
+            lines.addAll(new Shares(coordinator, query, control, () -> {}).forecast(strategy));
+            return lines;
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Hands the shares of one query's divided joins to other nodes, and gathers their results. For the query's own thread. */
 final class Shares {
@@ -40,6 +41,15 @@ final class Shares {
     Optional<Division> divide(Strategy strategy, Flow flow) {
         return Division.of(strategy, flow, 2 * coordinator.settings().shareRows())
                 .filter(division -> count(division) > 1);
+    }
+
+    /** For EXPLAIN. */
+    List<String> forecast(Strategy strategy) {
+        return Stream.concat(strategy.tables().stream().map(Strategy.Table::flow), Stream.of(strategy.answer()))
+                .flatMap(flow -> divide(strategy, flow).stream())
+                .map(division -> "Stage " + (division.table() + 1) + " and its join are divided among "
+                        + count(division) + " nodes")
+                .toList();
     }
 
     private IndexInfo index(Division division) {

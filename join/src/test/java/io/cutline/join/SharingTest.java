@@ -72,6 +72,9 @@ class SharingTest {
             assertThat(execution.stats().keysPushed()).isEqualTo(6_000);
             assertThat(String.join("\n", execution.analysis())).contains("on n0:", "on n1:", "on n2:");
         }
+        assertThat(cluster.engine("n3").explain(cluster.query(count(JOIN), cluster.cut())))
+                .last()
+                .isEqualTo("Stage 1 and its join are divided among 3 nodes");
         assertThat(sharesOf(join(Plan.Join.Kind.ANTI, scan("suppliers", 6_000), scan("orders", 9_000)), 0))
                 .hasSize(3);
         assertThat(sharesOf(join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 500)), 1500))
