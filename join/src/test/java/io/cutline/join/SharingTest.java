@@ -6,7 +6,10 @@ import static io.cutline.join.Plans.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.join.plan.Plan;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +82,27 @@ class SharingTest {
                 .hasSize(3);
         assertThat(sharesOf(join(Plan.Join.Kind.INNER, scan("orders", ORDERS), scan("suppliers", 500)), 1500))
                 .isEmpty();
+    }
+
+    @Test
+    void aJoinWhoseRowsDependOnTheWholeTableIsNotDivided() throws IOException {
+        start(64 << 20);
+        List<Plan.Join.Key> keys = List.of(new Plan.Join.Key(0, 0, false));
+        Expr always = Exprs.compare(Op.GE, new Expr.Ref(3, Type.INTEGER), new Expr.Literal(Type.INTEGER, 0L));
+        // Most rows have their two matches in different shares, and must still come out once.
+        Plan twoMatches =
+                new Plan.Join(Plan.Join.Kind.SEMI, scan("orders", ORDERS), scan("orders", 20_000), keys, always);
+        assertThat(sharesOf(twoMatches, ORDERS)).isEmpty();
+        // Each supplier is matched in one share, and would look idle in the others.
+        assertThat(sharesOf(
+                        new Plan.Join(Plan.Join.Kind.ANTI, scan("suppliers", 500), withoutKeys(JOIN), keys, always), 0))
+                .isEmpty();
+    }
+
+    /** The same first two columns, but computed, so that no later join can push its keys through. */
+    private static Plan withoutKeys(Plan input) {
+        Expr key = Exprs.call(Op.COALESCE, Type.TEXT, new Expr.Ref(0, Type.TEXT), new Expr.Ref(2, Type.TEXT));
+        return new Plan.Project(input, List.of(key, new Expr.Ref(1, Type.INTEGER)));
     }
 
     @Test
