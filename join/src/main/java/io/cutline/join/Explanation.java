@@ -29,8 +29,12 @@ final class Explanation {
         this.query = query;
         this.reports = reports;
         for (Strategy.Table table : strategy.tables()) {
-            lines.add("Stage " + (tableColumns.size() + 1) + ":");
-            tableColumns.add(flow(table.flow(), "  "));
+            if (table.equals(Strategy.Table.UNUSED)) {
+                tableColumns.add(List.of());
+            } else {
+                lines.add("Stage " + (tableColumns.size() + 1) + ":");
+                tableColumns.add(flow(table.flow(), "  "));
+            }
         }
         lines.add("Answer:");
         flow(strategy.answer(), "  ");
@@ -101,7 +105,9 @@ final class Explanation {
         }
         if (reports.isPresent()) {
             reportOf(scan)
-                    .ifPresentOrElse(report -> actual(report, indent), () -> lines.add(indent + "  Not run from here"));
+                    .ifPresentOrElse(
+                            report -> actual(report, indent),
+                            () -> lines.add(indent + "  Did not run, or only in shares"));
         }
         return scan.spec().output().stream().map(names::get).toList();
     }

@@ -74,8 +74,14 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
         };
     }
 
+    /** As {@link #shrunkJoins}, and sometimes as the input of a further join. */
+    Plan aroundShrunkJoins(int joins) {
+        Plan shrunk = shrunkJoins(joins);
+        return random.nextBoolean() ? shrunk : project(join(scan(), project(shrunk)));
+    }
+
     /** Joins of scans under an aggregate or a limit: the shape that can be divided among nodes, if the kinds of join allow. */
-    Plan shrunkJoins(int joins) {
+    private Plan shrunkJoins(int joins) {
         Plan joined = scan();
         for (int i = 0; i < joins; i++) {
             Plan other = plan(random.nextInt(8) == 0 ? 1 : 0);

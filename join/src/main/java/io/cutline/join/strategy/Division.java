@@ -3,6 +3,7 @@ package io.cutline.join.strategy;
 import io.cutline.join.operator.Step;
 import io.cutline.join.plan.Plan;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -107,16 +108,20 @@ public record Division(int table, Strategy partial, List<Step> merge) {
         return rows(scan());
     }
 
-    /** The query of one share. */
+    /** The query of one share. Its scans are new objects, since reports know scans by identity. */
     public Strategy share(Flow.Shards shards) {
-        List<Strategy.Table> tables = new ArrayList<>(partial.tables());
-        Strategy.Table whole = tables.get(table);
-        Flow.Scan scan = scan();
-        Flow.Scan some = new Flow.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), Optional.of(shards));
-        tables.set(
-                table,
-                new Strategy.Table(
-                        new Flow(some, whole.flow().steps()), whole.types(), whole.keys(), whole.expectedRows()));
-        return new Strategy(tables, partial.answer());
+        List<Strategy.Table> tables =
+                new ArrayList<>(Collections.nCopies(partial.tables().size(), Strategy.Table.UNUSED));
+        for (int number : Split.tablesOf(partial.answer().steps())) {
+            Strategy.Table whole = partial.tables().get(number);
+            Flow flow = reading(whole.flow(), number == table ? Optional.of(shards) : Optional.empty());
+            tables.set(number, new Strategy.Table(flow, whole.types(), whole.keys(), whole.expectedRows()));
+        }
+        return new Strategy(tables, reading(partial.answer(), Optional.empty()));
+    }
+
+    private static Flow reading(Flow flow, Optional<Flow.Shards> shards) {
+        Flow.Scan scan = (Flow.Scan) flow.source();
+        return new Flow(new Flow.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), shards), flow.steps());
     }
 }
