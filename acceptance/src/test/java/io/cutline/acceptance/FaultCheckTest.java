@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.harness.local.Processes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,7 +18,7 @@ class FaultCheckTest {
     private static final String LIGHT_LOAD =
             "check --no-timing --heap 768m --warmup 0 --fault-seconds 3 --write-rate 500 --join-rate 5 --connections 6";
 
-    @TempDir
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
     @Test
@@ -43,7 +45,9 @@ class FaultCheckTest {
     }
 
     private String check(String options, int exitCode) throws IOException, InterruptedException {
-        try (var check = new Program(Processes.cutline((LIGHT_LOAD + " " + options).split(" ")), dir)) {
+        List<String> command = Processes.cutline((LIGHT_LOAD + " " + options).split(" "));
+        command.add("--dir=" + dir.resolve("nodes"));
+        try (var check = new Program(command, dir)) {
             assertThat(check.awaitExit()).as(check::output).isEqualTo(exitCode);
             return check.output();
         }

@@ -117,7 +117,8 @@ final class Stories {
         cluster.wipeDisk(wiped);
         cluster.startNode(stale);
         cluster.startNode(wiped);
-        notebook.sleep(length);
+        // A machine that is slow to start the two is as slow to let them elect a leader, if they would.
+        notebook.sleep(length.plusNanos(notebook.now() - from));
         notebook.add(new Event.Doubt(shard, from, notebook.now()));
         cluster.startNode(down);
     }

@@ -37,6 +37,12 @@ record DocumentRules(Events events, Ledger ledger, Findings findings) {
             }
         });
         events.all(Event.Doubt.class).forEach(this::silence);
+        events.all(Event.Doubt.class)
+                .mapToLong(Event.Doubt::from)
+                .min()
+                .ifPresent(from -> events.all(Event.Get.class)
+                        .filter(get -> get.span().sent() > from)
+                        .forEach(get -> findings.check(Promise.NO_STALE_VOICE, "GETs from then on", staleness(get))));
         events.all(Event.WriteAlone.class)
                 .forEach(write -> findings.check(
                         Promise.INDEPENDENT_SHARDS, write.situation(), write.status() / 100 == 2, write::toString));
