@@ -158,10 +158,11 @@ final class Projection {
         return Arrays.stream(applied).mapToLong(Change::seqNo).toArray();
     }
 
-    /** Whether it is time to sort afresh. */
-    boolean isWorn() {
+    /** Rises with each write, and reaches 1 when it is time to sort afresh. */
+    double wear() {
         Followed known = followed;
-        return known == null || known.writes() > FEW_WRITES + sorted.origins().size() / ROWS_PER_WRITE;
+        double writesAllowed = FEW_WRITES + (double) sorted.origins().size() / ROWS_PER_WRITE;
+        return known == null ? Double.POSITIVE_INFINITY : known.writes() / writesAllowed;
     }
 
     long bytes() {

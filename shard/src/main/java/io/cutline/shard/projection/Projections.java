@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -20,8 +20,10 @@ import org.slf4j.LoggerFactory;
 public final class Projections {
     private static final Logger LOG = LoggerFactory.getLogger(Projections.class);
 
-    /** A projection is built, or built again, only after this many scans have asked for it. */
-    private static final int SCANS_PER_BUILD = 3;
+    /** A projection is built, or built again, only once enough scans have asked for it to repay that: a few, and more by its size. */
+    private static final int LEAST_SCANS = 3;
+
+    private static final int ROWS_PER_SCAN = 32_768;
 
     /** Bounds the time and the passing memory of one build. Shards this big spend little of a scan on overhead. */
     private static final int MOST_ROWS = 4_000_000;
@@ -68,7 +70,7 @@ public final class Projections {
     private final class Wish {
         private final Subject subject;
         private final Map<SharedField, Long> askedAtTick = new ConcurrentHashMap<>();
-        private final AtomicInteger scansSinceBuild = new AtomicInteger();
+        private final AtomicLong scansSinceBuild = new AtomicLong();
         /** The newest first. */
         private volatile List<Projection> projections = List.of();
 
@@ -88,9 +90,7 @@ public final class Projections {
                     askedAtTick.put(field, now);
                 }
             }
-            if (scansSinceBuild.get() < SCANS_PER_BUILD) {
-                scansSinceBuild.incrementAndGet();
-            }
+            scansSinceBuild.incrementAndGet();
             List<Projection> known = projections;
             for (int age = 0; age < known.size(); age++) {
                 List<RunReader> runs =
@@ -127,42 +127,44 @@ public final class Projections {
             return cache.tick() - olderUsedAtTick <= 1 && cache.tick() - builtAtTick < TICKS_OF_OVERLAP;
         }
 
+        /** A worn projection that cannot be replaced yet, perhaps while others hold the room, serves until it is twice as worn. */
         private void renew(Set<SharedField> fields) {
-            boolean worn = projections.isEmpty() || projections.getFirst().isWorn();
-            boolean wanted = worn || !projections.getFirst().has(fields);
-            boolean allowed = scansSinceBuild.get() >= SCANS_PER_BUILD && cache.tick() >= nextBuildTick;
-            boolean built = wanted && allowed && build(fields);
-            if (worn && !built) {
+            Optional<Projection> current = projections.stream().findFirst();
+            boolean fit =
+                    current.filter(old -> old.wear() < 1 && old.has(fields)).isPresent();
+            if (!fit && isAffordable(fields, current)) {
+                build(fields);
+            }
+            if (!projections.isEmpty() && projections.getFirst().wear() > 2) {
                 keep(List.of());
             }
         }
 
-        private boolean build(Set<SharedField> fields) {
+        private boolean isAffordable(Set<SharedField> fields, Optional<Projection> current) {
+            long rows = subject.shards().stream().mapToLong(LiveShard::count).sum();
+            long bytes = current.map(Projection::bytes)
+                    .orElse(rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size()));
+            return rows <= MOST_ROWS
+                    && bytes <= cache.roomForProjections()
+                    && scansSinceBuild.get() >= LEAST_SCANS + rows / ROWS_PER_SCAN
+                    && cache.tick() >= nextBuildTick;
+        }
+
+        private void build(Set<SharedField> fields) {
             scansSinceBuild.set(0);
-            Optional<Projection> built = tryBuild(fields);
+            Optional<Projection> built = Optional.empty();
+            try {
+                built = Projection.build(subject.shards(), subject.key(), fields, cache.roomForProjections());
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("Could not build a projection by {}", subject.key().column(), e);
+            }
             if (built.isEmpty()) {
                 nextBuildTick = cache.tick() + TICKS_AFTER_FAILURE;
-                return false;
+                return;
             }
             builtAtTick = cache.tick();
             olderUsedAtTick = builtAtTick;
             keep(Stream.concat(built.stream(), projections.stream().limit(1)).toList());
-            return true;
-        }
-
-        private Optional<Projection> tryBuild(Set<SharedField> fields) {
-            long rows = subject.shards().stream().mapToLong(LiveShard::count).sum();
-            long roomBytes = cache.roomForProjections();
-            long leastBytes = rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size());
-            if (rows > MOST_ROWS || leastBytes > roomBytes) {
-                return Optional.empty();
-            }
-            try {
-                return Projection.build(subject.shards(), subject.key(), fields, roomBytes);
-            } catch (IOException | RuntimeException e) {
-                LOG.warn("Could not build a projection by {}", subject.key().column(), e);
-                return Optional.empty();
-            }
         }
 
         private void keep(List<Projection> kept) {

@@ -211,7 +211,7 @@ final class NodeBenchmark {
         int runs = 0;
         for (long warmUntil = cpuNanos() + 2_000_000_000; cpuNanos() < warmUntil; runs++) {
             scan(kind.specs().get(), new Sink(kind.top()), runs % 3);
-            if (runs == 20) {
+            if (runs % 100 == 99) {
                 background.pass(1);
                 background.runAll();
             }

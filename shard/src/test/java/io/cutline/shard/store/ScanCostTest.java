@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
@@ -40,6 +42,39 @@ class ScanCostTest {
                     Expr.TRUE, OneShard.keys(LongStream.range(0, keys).map(n -> n * ROWS / keys)));
             assertThat(one.rows(spec, ROWS - 1)).hasSize(keys);
             assertThat(visited(one, spec, Optional.empty(), _ -> true)).isBetween((long) keys, 2L * keys);
+        }
+    }
+
+    @Test
+    void aProjectionVisitsOnlyItsKeysKeepsTiesAndGoesWhenIdle() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.apply(LongStream.range(0, ROWS)
+                    .mapToObj(n -> OneShard.document("d" + (ROWS - n), n % 20))
+                    .toList());
+            ScanSpec spec = new ScanSpec(
+                    List.of(Column.ID, Column.SHARD, OneShard.COLUMNS.get(1)),
+                    Expr.TRUE,
+                    List.of(new ScanSpec.Terms(2, Vector.of(Type.TEXT, List.of("k3", "k4")))),
+                    List.of(0, 1, 2));
+            List<List<Object>> all = one.rows(spec, ROWS - 1);
+            long bytesWithout = one.store.cachedBytes();
+            for (int scan = 0; scan < 5; scan++) {
+                assertThat(visited(one, spec, Optional.empty(), _ -> true)).isEqualTo(ROWS / 10);
+                one.background.pass(1);
+                one.background.runAll();
+            }
+            assertThat(one.store.projectedScans()).isPositive();
+            SortKey allTied = new SortKey(1, true, true);
+            Scans.Top top = new Scans.Top(allTied, 10);
+            visited(one, spec, Optional.of(allTied), top);
+            assertThat(top.rows)
+                    .isEqualTo(
+                            all.stream().sorted(Scans.order(allTied)).limit(10).toList());
+
+            assertThat(one.store.cachedBytes()).isGreaterThan(bytesWithout);
+            one.background.pass(700);
+            one.background.runAll();
+            assertThat(one.store.cachedBytes()).isEqualTo(bytesWithout);
         }
     }
 
