@@ -46,7 +46,8 @@ whose rows decide what becomes of the other side's. Passing that side would in f
 invent NULL-padded ones on the way, and an expression could fail on them.
 
 Every join compares the real keys, so a scan may ignore any demand. That one rule covers the awkward cases. A composite
-key sends each column's values. Of several lists over the cap, only the shortest is sent, in batches. A list with a
+key sends each column's values. Of several lists over the cap, only the shortest is sent in batches, and the rest
+as [filters](key-explosion.md). A list with a
 NULL that matches NULL is not sent.
 
 A table travels with its chains, so a worker reads off the distinct keys without hashing, in the same order on every

@@ -8,13 +8,13 @@ import io.cutline.join.worker.Fragment;
  * {@code journal/key-explosion.md}, and only their ratios matter.
  */
 public final class KeyCosts {
-    private static final double EXACT_PER_KEY = 1000;
+    private static final double EXACT_PER_KEY = 1500;
     private static final double FILTER_FIXED = 2e6;
-    private static final double FILTER_PER_KEY = 40;
+    private static final double FILTER_PER_KEY = 550;
     /** Nothing can be looked up by a filter, so every distinct term of every shard is tested against it. */
     private static final double FILTER_PER_DOCUMENT = 2;
 
-    private static final double PER_ROW_RETURNED = 300;
+    private static final double PER_ROW_RETURNED = 470;
 
     private KeyCosts() {}
 

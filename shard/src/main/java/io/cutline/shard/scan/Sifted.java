@@ -16,8 +16,8 @@ import java.util.function.LongPredicate;
  * numbers in each part, and keywords once for all the node's shards.
  */
 final class Sifted implements Condition {
-    /** Testing a dictionary's entries in order is this many times as fast as testing them as rows name them. */
-    private static final int IN_ORDER_GAIN = 4;
+    /** A scan that has asked about one keyword in this many will ask about most, and in order they are tested faster. */
+    private static final int KEYWORDS_PER_TEST = 32;
 
     private final SharedField field;
     private final BloomFilter filter;
@@ -94,7 +94,7 @@ final class Sifted implements Condition {
 
         synchronized LongPredicate passing(int tests) {
             tested += tests;
-            if (verdicts.length == 0 && tested * IN_ORDER_GAIN > dictionary.size()) {
+            if (verdicts.length == 0 && tested * KEYWORDS_PER_TEST > dictionary.size()) {
                 verdicts = testAll();
             }
             long[] known = verdicts;

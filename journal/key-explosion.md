@@ -1,0 +1,130 @@
+# Key explosion
+
+## The problem
+
+A shard takes at most 65,000 terms in one list, and the `explosion` profile joins on 2,000,000 domains. They own 599,752 of
+20,000,000 orders. The first engine sent its whole table to every worker, which cut the keys into 31 batches, joined and
+summed. It was right, and it visited exactly the matching orders. But it sent 75 MB to each of six nodes, each node decoded
+and hashed the same two million strings, and the query took about 3 s.
+
+Every figure here is from six nodes with 2.5 GB heaps and no replicas, on one 32-core machine that other work kept at a load
+average of 40 to 230. The load is given beside each. Compare figures within a row, whose runs alternated, and not across tables.
+
+## Two ways to send keys
+
+**Exact batches.** The table goes to each node once. A worker has the real keys, so it can join and aggregate, and returns little.
+
+**A filter.** Each node gets a Bloom filter of three bytes a key, and tests its *distinct* terms against it: keywords once for the
+node, by the hashes that its dictionary already holds, and numbers once for each segment. Postings give the rows. A worker
+cannot join with that, so the rows come back, and the join itself is the exact recheck. There is no second mechanism to get wrong.
+
+A filter only ever drops rows that surely have no partner, and keys are never pushed to a side whose unmatched rows are output.
+So an anti join drops a row only after comparing real keys.
+
+The aggregate, with the suppliers cut down by `employees`: the median of three runs in milliseconds, and in brackets the CPU
+milliseconds of all six nodes, background work included. This was just before 3fb2d5d, when one node did the whole join. Load 56 to 73.
+
+| keys | orders matched | exact batches | filter | the planner chose |
+| --- | --- | --- | --- | --- |
+| 1,253 | 353 | **62** (760) | 147 (1,230) | exact |
+| 4,095 | 1,163 | **59** (510) | 139 (1,110) | exact |
+| 10,143 | 2,969 | **70** (860) | 140 (1,140) | exact |
+| 30,008 | 8,939 | **149** (1,200) | 177 (1,090) | exact |
+| 63,861 | 19,131 | 148 (800) | **122** (1,000) | filter |
+| 199,619 | 59,799 | 353 (2,870) | **213** (1,620) | filter |
+| 498,630 | 149,973 | 895 (8,050) | **470** (2,730) | filter |
+| 2,000,000 | 599,752 | 3,087 (23,050) | **1,518** (7,820) | filter |
+
+The same for suppliers that have four or five orders each, and not one in three:
+
+| keys | orders matched | exact batches | filter | the planner chose |
+| --- | --- | --- | --- | --- |
+| 1,420 | 5,106 | **49** (410) | 102 (680) | exact |
+| 9,937 | 42,604 | **77** (510) | 114 (720) | exact |
+| 63,616 | 258,875 | **160** (820) | 226 (2,120) | exact |
+| 494,792 | 2,346,872 | **925** (7,370) | 1,513 (5,910) | exact |
+| 1,976,016 | 9,276,720 | **4,065** (29,140) | 7,127 (21,120) | exact |
+
+So neither wins, and the term cap is not where they cross. Exact keys cost by the key, on every node. A filter costs a pass over
+the distinct terms however few the keys, and then by the row returned. [`KeyCosts`](../join/src/main/java/io/cutline/join/strategy/KeyCosts.java)
+has that as five constants, which began as guesses and were then fitted to these tables. A later run, at load 125 and with a
+faster filter, crossed at about 30,000 keys; the constants cross at 44,000. When the keys are too few for a filter ever to win, nothing more is done. Otherwise the filter is built and
+run on a sample of 1,500 local rows, and kept if few enough pass. Sampling is needed: the planner's own guess for the 2,000,000
+keys is 6.7 million orders, eleven times too many. If the rows come back either way, as in an export, no sample is taken.
+
+`EXPLAIN` shows the break-even point, `EXPLAIN ANALYZE` what was sent, and `SET cutline.key_travel = exact` or `filter` forces a way.
+
+## Bloom or binary fuse
+
+We expected to use a binary fuse filter, and wrote one to compare (2ae5fa0, removed in 9f1f90b). CPU time for 2,000,000 keys, the best of
+twelve runs of a variant of that benchmark with a loop for each filter, at load 80:
+
+| | bytes | to build | to test | strangers that pass |
+| --- | --- | --- | --- | --- |
+| **Bloom, eight bits in four adjacent words** | 6.0 MB | 21 ms | 8 ns | 1 in 6,000 |
+| binary fuse, 16 bits | 4.6 MB | 162 ms | 6 ns | 1 in 70,000 |
+
+The fuse filter's precision would be wasted. Text is hashed by `String.hashCode`, which dictionaries and join tables have
+already paid for, and with 32 bits and 2,000,000 members one stranger in 2,000 collides before any filter sees it. A Bloom
+filter can also be filled a batch at a time, which a table on disk needs. On `explosion` the filter let through 608,157 orders for
+599,752 matches.
+
+## What the profile showed
+
+**We expected the shards' dictionaries to be the trouble, and they were not.** A node holds a sixth of each index, and that fits.
+The trouble was the coordinator, where one thread followed pointers to two million strings, again and again (3fb2d5d):
+
+- The table's size was added up several times a query, at a cache miss a string. It is now kept.
+- A look-up was five misses in a row. Each step is now taken for a whole batch, so that they overlap.
+- `category` has 50 values and arrived as two million strings. A repeat is now sent as the distance to an earlier row.
+
+Together they took the coordinator's sampled CPU from 1,460 to 1,120 ms a query, but the load fell from 120 to 75 in between.
+
+**The filter first visited 1,036,384 orders.** A worker scans in any order until its page overflows, and then throws that away and starts
+again in order. With a large key set and nothing to shrink the rows, it now reads in order from the start.
+
+**A large key set could reach a node twice,** by our reading of the code: a worker dropped it with its last page, and shards can move between
+copies from one page to the next. A key set of over 512 KB now stays until the scan ends. It is sent again only to a worker whose request was given up.
+
+**When a dictionary is full,** each row's keyword was read from Lucene. A segment's distinct keywords are now tested once instead.
+The property test covers that path, but we have not timed it, and it visits every row.
+
+## Against the targets
+
+| target | measured | load |
+| --- | --- | --- |
+| orders visited at most twice the matches | 608,157 for 599,752 | |
+| the aggregate in 2 s, and then in 1 s | on one node, a median of 1.4 s and a worst of 2.1 s beside light queries | 40 |
+| | on one node 2.8 to 4.5 s; divided among six, alternately, 1.5 to 2.9 s | 180 to 210 |
+| light queries keep a p99 of 150 ms beside it | `buyer` 120 ms and `search` 130 ms, at 50 a second, with the join on one node and no writes | 40 |
+| | 2,360 and 1,760 ms, with the join divided | 90 to 110 |
+| the export at 3 million rows a second | 0.9 to 1.8 million once the first row has come, which takes 0.8 to 1.6 s | 45 |
+| a node under 4 GB | 3.3 and 3.5 GB in those two runs | |
+
+One second and the export's rate are not shown. Nor do we know whether the second row for light queries is the machine's doing or the division's,
+which costs more CPU, since every node tests its terms against six filters. It needs a quiet machine.
+
+The export is bound by the one thread that decodes and probes. We tried dividing it too, with shares that return their joined rows. At load 130
+to 180 the median went from 3.9 to 3.4 s, inside the noise, and a result too large for a share's reply is computed twice. We did not keep it.
+Not tried: building the filter on the suppliers' nodes, and letting the 600,000 orders drive, so that the 2,000,000 rows never move.
+
+## Tests
+
+`KeyExplosionTest` runs every kind of join, from either side, with string, 64-bit and composite keys, hot and repeated keys, both
+ways, one key either side of each multiple of a cap of 16. Inner and anti joins also run around 65,000 and 130,000 at the real cap. One test makes every stranger
+pass the filter: text by equal hash codes, and numbers found by search. Random plans draw a way at random, and the comparison with
+PostgreSQL passed once with the filter forced. We planted five bugs, and each was caught: a batch that drops its last key, a join
+that trusts a hash, keys pushed to the kept side of an outer or anti join, keys sent with every page, and a dictionary's last entries
+left untested.
+
+## Reproducing it
+
+```sh
+bin/cutline cluster start --nodes 6 --dir explosion --heap 2500m
+bin/cutline bench --cluster explosion --profile explosion --replicas 0 --seed 1 --load-only
+harness/scripts/key-costs.py explosion
+java -cp "build/$(cat build/harness.last)/*" harness/scripts/ExportRate.java 127.0.0.1:5440 10
+bin/cutline bench --cluster explosion --skip-load --query buyer=100,search=50,aggregate=1 --join-rate 50 --write-rate 0
+```
+
+Start the nodes with `CUTLINE_JAVA_OPTS="-Dcutline.share_rows=1000000000 -Dcutline.query_memory=3000000000"` and a larger heap for the undivided figures.
