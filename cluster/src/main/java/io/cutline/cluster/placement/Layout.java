@@ -34,7 +34,6 @@ public final class Layout {
         List<String> nodes = leastLoadedFirst(state, random);
         int shards = settings.shards();
         int count = Math.max(Math.min(shards, nodes.size()), Math.ceilDiv(shards, MAX_SHARDS_PER_GROUP));
-        count = Math.min(shards, Integer.getInteger("cutline.experiment.groups", count));
         int copies = Math.min(settings.replicas() + 1, nodes.size());
         String[] ring = seat(nodes, count, copies);
         List<GroupInfo> groups = new ArrayList<>();
