@@ -39,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterAdmin.class);
     private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
+    private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration LOOK_FOR_OPEN_EVERY = Duration.ofMillis(10);
     private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
 
@@ -71,7 +72,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
         return run(() -> {
             IndexRules.checkName(name);
-            List<GroupInfo> groups = Layout.groups(metadata.syncPatiently().get(), settings, new SecureRandom());
+            List<GroupInfo> groups = Layout.groups(awaitFounders(), settings, new SecureRandom());
             change(new Command.CreateIndex(
                     new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
             awaitOpen(name);
@@ -213,6 +214,18 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             Thread.sleep(LOOK_FOR_OPEN_EVERY);
         }
         return metadata.spread(metadata.state().version()).get().requireIndex(name);
+    }
+
+    /** A cluster that has just formed lists its founders one by one, and an index made meanwhile would lack copies. */
+    private ClusterState awaitFounders() throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        ClusterState state = metadata.syncPatiently().get();
+        while (!state.nodes().keySet().containsAll(state.metadata().members())
+                && System.nanoTime() - start < FOUNDERS_LIMIT.toNanos()) {
+            Thread.sleep(LOOK_FOR_OPEN_EVERY);
+            state = metadata.syncPatiently().get();
+        }
+        return state;
     }
 
     private CompletableFuture<Void> run(Action action) {
