@@ -42,8 +42,10 @@ import org.apache.lucene.util.IOUtils;
  * everything runs on one thread, so the figures leave out garbage collection but little else disturbs them.
  *
  * <p>Arguments: an empty folder, shards, documents a shard, distinct keys, seconds of writes, seconds between flushes.
+ * {@code -DlistScale=10} makes the lists of keys ten times as long.
  */
 final class NodeBenchmark {
+    private static final int LIST_SCALE = Integer.getInteger("listScale", 1);
     private static final int WRITES_PER_SECOND = 9_500;
     private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
@@ -174,7 +176,7 @@ final class NodeBenchmark {
                 new Expr.Ref(4, Type.TIMESTAMP),
                 new Expr.Literal(Type.TIMESTAMP, 1000 * (NOW_MILLIS - random.nextLong(7, 365) * DAY_MILLIS)));
         Expr open = Exprs.compare(Op.EQ, new Expr.Ref(2, Type.TEXT), new Expr.Literal(Type.TEXT, "open"));
-        for (int count : List.of(2000, 50)) {
+        for (int count : List.of(2000 * LIST_SCALE, 50 * LIST_SCALE)) {
             kinds.add(new Kind(
                     "spend, " + count + " keys",
                     false,
@@ -184,7 +186,7 @@ final class NodeBenchmark {
                     true,
                     () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(count), List.of(4, 0, 3, 6))));
         }
-        kinds.add(new Kind("top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600), List.of(0, 3))));
+        kinds.add(new Kind("top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600 * LIST_SCALE), List.of(0, 3))));
         kinds.add(new Kind("one buyer", false, () -> {
             Expr buyer = Exprs.compare(
                     Op.EQ, new Expr.Ref(1, Type.BIGINT), new Expr.Literal(Type.BIGINT, (long) zipf(20_000, 0.7)));
