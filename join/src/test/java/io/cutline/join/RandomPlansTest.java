@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,25 @@ class RandomPlansTest {
                 check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);
             }
             cluster.awaitIdle();
+        }
+    }
+
+    /** A projection serves no cut that is older than it is, so here the writes come after the stores have built theirs. */
+    @Test
+    void plansGiveTheSameRowsFromProjections() throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS)) {
+            Reference reference = load(cluster, random, 65);
+            Cut cut = cluster.cut();
+            for (int round = 1; round <= 3; round++) {
+                for (int i = 0; cluster.projectedScans() < 200L * round; i++) {
+                    Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                    check(engine, cluster.query(random.plan(1 + i % 4), cut), reference, "-Dseed=" + SEED);
+                }
+                for (var size : SIZES.entrySet()) {
+                    cluster.load(size.getKey(), random.rows(size.getValue() / 4));
+                }
+            }
         }
     }
 

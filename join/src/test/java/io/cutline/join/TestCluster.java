@@ -45,7 +45,7 @@ final class TestCluster implements AutoCloseable {
 
     private record Place(String node, UUID index, int shard) {}
 
-    private record Node(ShardStore store, JoinService engine, MeterRegistry meters) {}
+    private record Node(LuceneShardStore store, JoinService engine, MeterRegistry meters) {}
 
     final TestNetwork network = new TestNetwork();
     private final Path folder;
@@ -69,7 +69,7 @@ final class TestCluster implements AutoCloseable {
             }
         };
         for (String name : NODES) {
-            ShardStore store = new LuceneShardStore(System::nanoTime);
+            LuceneShardStore store = new LuceneShardStore(System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
             var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
@@ -177,6 +177,12 @@ final class TestCluster implements AutoCloseable {
     double gauge(String name) {
         return nodes.values().stream()
                 .mapToDouble(node -> node.meters().get(name).gauge().value())
+                .sum();
+    }
+
+    long projectedScans() {
+        return nodes.values().stream()
+                .mapToLong(node -> node.store().projectedScans())
                 .sum();
     }
 

@@ -186,7 +186,8 @@ final class NodeBenchmark {
                     true,
                     () -> new ScanSpec(COLUMNS, Expr.TRUE, domains(count), List.of(4, 0, 3, 6))));
         }
-        kinds.add(new Kind("top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600 * LIST_SCALE), List.of(0, 3))));
+        kinds.add(new Kind(
+                "top suppliers", false, () -> new ScanSpec(COLUMNS, open, domains(600 * LIST_SCALE), List.of(0, 3))));
         kinds.add(new Kind("one buyer", false, () -> {
             Expr buyer = Exprs.compare(
                     Op.EQ, new Expr.Ref(1, Type.BIGINT), new Expr.Literal(Type.BIGINT, (long) zipf(20_000, 0.7)));
