@@ -8,7 +8,7 @@ summed. It was right, and it visited exactly the matching orders. But it sent 75
 and hashed the same two million strings, and the query took about 3 s.
 
 Every figure here is from six nodes with 2.5 GB heaps and no replicas, on one 32-core machine that other work kept at a load
-average of 40 to 230. The load is given beside each. Compare figures within a row, whose runs alternated, and not across tables.
+average of 20 to 230. The load is given beside each. Compare figures within a row, whose runs alternated, and not across tables.
 
 ## Two ways to send keys
 
@@ -96,12 +96,16 @@ The property test covers that path, but we have not timed it, and it visits ever
 | orders visited at most twice the matches | 608,157 for 599,752 | |
 | the aggregate in 2 s, and then in 1 s | on one node, a median of 1.4 s and a worst of 2.1 s beside light queries | 40 |
 | | on one node 2.8 to 4.5 s; divided among six, alternately, 1.5 to 2.9 s | 180 to 210 |
+| | divided, 0.68 to 1.15 s in seven runs, median 1.02; the first after a restart, which builds the columns, 6.9 s | 22 |
 | light queries keep a p99 of 150 ms beside it | `buyer` 120 ms and `search` 130 ms, at 50 a second, with the join on one node and no writes | 40 |
 | | 2,360 and 1,760 ms, with the join divided | 90 to 110 |
+| | 6.1 s beside 20,000 writes a second and exports, on nodes that had taken no write since starting; 1.0 s in the last ten seconds | 20 to 60 |
 | the export at 3 million rows a second | 0.9 to 1.8 million once the first row has come, which takes 0.8 to 1.6 s | 45 |
-| a node under 4 GB | 3.3 and 3.5 GB in those two runs | |
+| a node under 4 GB | 3.3 to 3.5 GB in those runs | |
 
-One second and the export's rate are not shown. Nor do we know whether the second row for light queries is the machine's doing or the division's,
+Every answer that the benchmark replayed was right: 35 aggregates, 6 exports and 487 light queries.
+
+One second is borderline, and the export's rate is missed. Nor do we know whether the second row for light queries is the machine's doing or the division's,
 which costs more CPU, since every node tests its terms against six filters. It needs a quiet machine.
 
 The export is bound by the one thread that decodes and probes. We tried dividing it too, with shares that return their joined rows. At load 130
