@@ -41,7 +41,7 @@ final class Gate {
     public record Refusal(long nonce, boolean doubtful) {}
 
     /** A copy's answer to a roll call. */
-    public record Report(long term, boolean trusted, boolean leading, Merit merit) {}
+    public record Report(long term, boolean trusted, boolean leading, Voters voters, Merit merit) {}
 
     /** Only the log bears on safety. Among equal logs, the copy with the least to replay is ready soonest. */
     public record Merit(Machine.Position last, boolean eligible, long appliedIndex, boolean preferred) {
@@ -160,7 +160,7 @@ final class Gate {
 
     synchronized Report report() {
         Merit merit = new Merit(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
-        return new Report(Math.max(log.term(), pledgedTerm), isTrusted(), isLeading(), merit);
+        return new Report(Math.max(log.term(), pledgedTerm), isTrusted(), isLeading(), log.voters(), merit);
     }
 
     private boolean isLeading() {

@@ -27,6 +27,9 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
     /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
     Role role();
 
+    /** The recorded members, and where they are moving. A copy that has just started does not go by its log alone. */
+    void expectMembers(List<String> members, List<String> target);
+
     /**
      * On the leader: catches up the new members, whose copies must be open, then makes exactly these the voters, one at a
      * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is

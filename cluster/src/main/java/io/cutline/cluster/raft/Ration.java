@@ -6,26 +6,40 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 
 /** What one follower may be given of its leader's log, so that it does no harm wherever a fault cuts its own log short. */
-record Ration(RaftServer.Division leader, String node, Collection<Replicator> replicators) {
-    /**
-     * The first index that it may not have yet. While the voters change, one that is joining or leaving cannot lead. If
-     * its log were the best, nobody else could either, so it trails both the leader's disk and a follower that can.
-     */
+final class Ration {
+    private final RaftServer.Division leader;
+    private final String node;
+    private final Collection<Replicator> replicators;
+    private final Trailing trailing;
+
+    Ration(RaftServer.Division leader, String node, Collection<Replicator> replicators) {
+        this.leader = leader;
+        this.node = node;
+        this.replicators = replicators;
+        trailing = new Trailing(node, RatisRun.votersIn(leader.getRaftConf()));
+    }
+
+    /** The first index that it may not have yet. */
     long end() {
         long end = leader.getRaftLog().getNextIndex();
-        Voters voters = RatisRun.votersIn(leader.getRaftConf());
-        if (voters.previous().isEmpty() || voters.isEligible(node)) {
+        RaftConfiguration configuration = leader.getRaftConf();
+        Voters voters = RatisRun.votersIn(configuration);
+        if (!trailing.appliesUnder(voters)) {
             return end;
         }
-        long heldByAnHeir = replicators.stream()
-                .filter(other -> other.isCurrent() && voters.isEligible(other.node()))
-                .mapToLong(Replicator::matchIndex)
-                .max()
-                .orElse(end);
-        return 1 + Math.min(heldByAnHeir, leader.getRaftLog().getFlushIndex());
+        List<Trailing.Follower> followers = replicators.stream()
+                .filter(Replicator::isCurrent)
+                .map(Replicator::progress)
+                .toList();
+        return trailing.end(
+                voters,
+                configuration.getLogEntryIndex(),
+                followers,
+                leader.getRaftLog().getFlushIndex());
     }
 
     /**
@@ -35,7 +49,7 @@ record Ration(RaftServer.Division leader, String node, Collection<Replicator> re
     LogEntryProto withoutTimeAlone(LogEntryProto entry) {
         RaftConfigurationProto old = entry.getConfigurationEntry();
         boolean past = entry.getIndex() < leader.getRaftConf().getLogEntryIndex();
-        if (!past || !(isAloneIn(old.getPeersList()) || isAloneIn(old.getOldPeersList()))) {
+        if (!past || !new Voters(names(old.getPeersList()), names(old.getOldPeersList())).hasAlone(node)) {
             return entry;
         }
         return entry.toBuilder()
@@ -46,7 +60,7 @@ record Ration(RaftServer.Division leader, String node, Collection<Replicator> re
                 .build();
     }
 
-    private boolean isAloneIn(List<RaftPeerProto> peers) {
-        return peers.size() == 1 && peers.getFirst().getId().toStringUtf8().equals(node);
+    private static List<String> names(List<RaftPeerProto> peers) {
+        return peers.stream().map(peer -> peer.getId().toStringUtf8()).toList();
     }
 }

@@ -164,6 +164,11 @@ final class RatisCopy implements RaftCopy, LogView {
     }
 
     @Override
+    public void expectMembers(List<String> members, List<String> target) {
+        rollCall.expect(members, target);
+    }
+
+    @Override
     public CompletableFuture<Void> changeMembers(List<String> members) {
         return errand(() -> membership.change(members));
     }
@@ -197,6 +202,7 @@ final class RatisCopy implements RaftCopy, LogView {
                                         .toList()))
                         .build();
                 restart(() -> wiring.folder().writeConfiguration(configuration));
+                rollCall.trustVoters();
                 wiring.gate().reset();
             }
             return null;

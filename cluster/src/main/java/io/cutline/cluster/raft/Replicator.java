@@ -45,6 +45,7 @@ final class Replicator extends LogAppenderBase {
     private final String node;
     private final long term;
     private volatile long contactNanos = System.nanoTime();
+    private volatile boolean doubtful;
     private Machine.Position installed = Machine.Position.NONE;
     private long toldCommit = UNTOLD;
     private long stepBack = 1;
@@ -73,6 +74,10 @@ final class Replicator extends LogAppenderBase {
 
     long matchIndex() {
         return follower.getMatchIndex();
+    }
+
+    Trailing.Follower progress() {
+        return new Trailing.Follower(node, matchIndex(), doubtful);
     }
 
     boolean isCurrent() {
@@ -158,6 +163,7 @@ final class Replicator extends LogAppenderBase {
         switch (await(send(Calls.APPEND, previous, entries, commit, APPEND_TIMEOUT))) {
             case Calls.AppendReply.Answered(byte[] message) -> {
                 toldCommit = commit;
+                doubtful = false;
                 handle(AppendEntriesReplyProto.parseFrom(message), next, last);
             }
             case Calls.AppendReply.Refused(Gate.Refusal refusal) -> {
@@ -166,6 +172,7 @@ final class Replicator extends LogAppenderBase {
                 follower.setNextIndex(getRaftLog().getNextIndex());
                 wiring.admissions().refused(node, term, refusal);
                 toldCommit = UNTOLD;
+                doubtful = refusal.doubtful();
             }
             case Calls.AppendReply.Busy _ -> Thread.sleep(RETRY_PAUSE);
         }

@@ -6,13 +6,16 @@ import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Gets a group going when too few of its copies are trusted to elect a leader: when it is new, or after a power cut.
@@ -20,6 +23,9 @@ import java.util.function.Function;
  * <p>Any disk may have lost anything, so only all of them together tell what was committed. A copy without a leader
  * asks every voter for a report. If its own log is the best, it asks each to pledge a term above all reported, and leads
  * in that term once all have.
+ *
+ * <p>An old or half-filled log may name voters of long ago, whose logs are as short since they are joining again. So a
+ * copy that has not been trusted since it started also needs a report from each member that its owner names.
  */
 final class RollCall {
     public record Claim(UUID group, long term, Machine.Position last) {}
@@ -48,6 +54,9 @@ final class RollCall {
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
     private volatile boolean stopped;
 
+    private volatile List<String> witnesses = List.of();
+    private volatile boolean knowsVoters;
+
     RollCall(UUID group, Transport transport, Scheduler scheduler, LogView log, Gate gate, Admissions admissions) {
         this.group = group;
         this.transport = transport;
@@ -65,9 +74,24 @@ final class RollCall {
         stopped = true;
     }
 
+    /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
+    void expect(List<String> members, List<String> target) {
+        witnesses = members.size() > 2
+                ? members
+                : Stream.concat(members.stream(), target.stream()).toList();
+    }
+
+    /** From now on, the log's own word on the voters is enough. */
+    void trustVoters() {
+        knowsVoters = true;
+    }
+
     private void tick() {
         if (stopped) {
             return;
+        }
+        if (gate.isTrusted()) {
+            trustVoters();
         }
         Voters voters = log.voters();
         boolean needed = log.leader().isEmpty() && voters.isEligible(transport.self());
@@ -83,7 +107,11 @@ final class RollCall {
     }
 
     private CompletableFuture<Boolean> call(Voters voters) {
-        return askAll(voters.all(), node -> transport.call(node, REPORT, group, TIMEOUT))
+        Set<String> asked = new LinkedHashSet<>(voters.all());
+        if (!knowsVoters) {
+            asked.addAll(witnesses);
+        }
+        return askAll(List.copyOf(asked), node -> transport.call(node, REPORT, group, TIMEOUT))
                 .thenCompose(reports -> shouldClaim(voters, reports)
                         ? claim(voters, reports)
                         : CompletableFuture.completedFuture(false));
@@ -91,13 +119,25 @@ final class RollCall {
 
     private boolean shouldClaim(Voters voters, Map<String, Gate.Report> reports) {
         // Ratis stops a copy that may not stand from voting too, so an election cannot count on it.
+        // Nor can it count on one that takes other nodes for the voters, and so needs another quorum.
         List<String> electors = voters.all().stream()
                 .filter(node ->
                         reports.get(node).trusted() && reports.get(node).merit().eligible())
+                .filter(node -> reports.get(node).voters().equals(voters))
                 .toList();
         return !voters.isQuorum(electors)
                 && reports.values().stream().noneMatch(Gate.Report::leading)
-                && Collections.max(reports.entrySet(), BY_MERIT).getKey().equals(transport.self());
+                && best(voters, reports).equals(transport.self());
+    }
+
+    /** A newcomer that knows of the same voters, and is not yet among them, has nothing committed that they all lack. */
+    private static String best(Voters voters, Map<String, Gate.Report> reports) {
+        return reports.entrySet().stream()
+                .filter(report -> voters.all().contains(report.getKey())
+                        || !report.getValue().voters().equals(voters))
+                .max(BY_MERIT)
+                .orElseThrow()
+                .getKey();
     }
 
     /** Pledges first itself, which freezes the log that it claims with. */

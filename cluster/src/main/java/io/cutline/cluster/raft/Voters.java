@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  *
  * @param previous the voters being left behind, while a change is under way; otherwise empty
  */
-record Voters(List<String> current, List<String> previous) {
+public record Voters(List<String> current, List<String> previous) {
     List<String> all() {
         return Stream.concat(current.stream(), previous.stream()).distinct().toList();
     }
@@ -21,6 +21,11 @@ record Voters(List<String> current, List<String> previous) {
     /** Whether Ratis lets this node stand. */
     boolean isEligible(String node) {
         return current.contains(node) && (previous.isEmpty() || previous.contains(node));
+    }
+
+    /** Whether this node is the only voter of either half. */
+    boolean hasAlone(String node) {
+        return current.equals(List.of(node)) || previous.equals(List.of(node));
     }
 
     private static boolean isMajority(Collection<String> nodes, List<String> voters) {

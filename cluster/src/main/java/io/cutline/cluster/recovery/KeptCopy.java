@@ -177,6 +177,7 @@ final class KeptCopy {
             }
             copy.throwIfFailed();
             copy.sampleCommitIndex();
+            copy.raft().expectMembers(group.members(), group.target());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
             List<String> self = List.of(context.self());
             folder.set(

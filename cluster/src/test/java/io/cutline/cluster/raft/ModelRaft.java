@@ -16,11 +16,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Raft at its plainest, wired to the real gate, admissions, roll call and term checks as Ratis is. It has no pre-vote, and
- * never forgets what a follower acknowledged, which both make things harder.
+ * never forgets what a follower acknowledged, which both make things harder. Voters change as they do in Ratis.
  */
 final class ModelRaft implements LogView {
     enum Bug {
@@ -33,10 +34,28 @@ final class ModelRaft implements LogView {
         TRUSTED_ON_ADMISSION,
         /** A roll call needs only a majority. */
         ROLL_CALL_OF_A_MAJORITY,
-        DOUBTFUL_COPY_CONFIRMS
+        DOUBTFUL_COPY_CONFIRMS,
+        /** A copy is refilled with the entries that once made it the only voter. */
+        REFILLED_WITH_ITS_TIME_ALONE,
+        /** A voter that is joining or leaving gets entries as soon as any other. */
+        NO_RATION,
+        /** A roll call is left out because of a voter that has stopped voting. */
+        STOPPED_VOTER_COUNTED,
+        /** A roll call asks only the voters that the log names. */
+        LOGGED_VOTERS_SUFFICE
     }
 
-    public record Entry(long term, long value) {}
+    /** Only a configuration has voters. */
+    public record Entry(long term, long value, List<String> current, List<String> previous) {
+        Voters voters() {
+            return new Voters(current, previous);
+        }
+
+        /** A leader may send an old configuration with other voters in it. */
+        boolean isSameAs(Entry other) {
+            return term == other.term && value == other.value;
+        }
+    }
 
     public record Vote(long term, Machine.Position last) {}
 
@@ -50,6 +69,15 @@ final class ModelRaft implements LogView {
         String vote = "";
         final List<Entry> log = new ArrayList<>();
 
+        /** The index of the last configuration, or -1. */
+        int configured() {
+            int index = log.size() - 1;
+            while (index >= 0 && log.get(index).current().isEmpty()) {
+                index--;
+            }
+            return index;
+        }
+
         Disk copy() {
             Disk copy = new Disk();
             copy.term = term;
@@ -59,8 +87,10 @@ final class ModelRaft implements LogView {
         }
     }
 
-    /** Told of what the invariants are about. */
-    interface Observer {
+    /** Says who should vote, and is told of what the invariants are about. */
+    interface Owner {
+        List<String> target();
+
         void elected(long term);
 
         void applied(int index, Entry entry);
@@ -75,11 +105,12 @@ final class ModelRaft implements LogView {
 
     private final SimNode node;
     private final Disk disk;
-    private final Voters voters;
+    private final Voters firstVoters;
     private final RandomGenerator random;
     private final Bug bug;
-    private final Observer observer;
+    private final Owner owner;
     private final Gate gate;
+    private final RollCall rollCall;
     private final Admissions admissions = new Admissions(this);
     private final TermChecks termChecks;
     private final Map<String, Progress> followers = new TreeMap<>();
@@ -90,22 +121,27 @@ final class ModelRaft implements LogView {
     private final long patienceNanos;
 
     private static final class Progress {
+        Trailing trailing;
+        boolean doubtful;
         int next;
         int match = -1;
         long contactNanos;
     }
 
-    ModelRaft(SimNode node, Disk disk, List<String> members, RandomGenerator random, Bug bug, Observer observer) {
+    ModelRaft(SimNode node, Disk disk, List<String> members, RandomGenerator random, Bug bug, Owner owner) {
         this.node = node;
         this.disk = disk;
         this.random = random;
         this.bug = bug;
-        this.observer = observer;
-        voters = new Voters(members, List.of());
+        this.owner = owner;
+        firstVoters = new Voters(members.contains(node.self()) ? members : List.of(), List.of());
         standAtNanos = node.nanoTime();
         // Safety must not rest on a leader resigning promptly.
         patienceNanos = random.nextLong(2, 12) * ELECTION_NANOS;
         gate = new Gate(node.self(), false, this, random::nextLong);
+        if (configuration().all().size() == 1) {
+            gate.reset();
+        }
         termChecks = new TermChecks(
                 node,
                 node,
@@ -114,19 +150,41 @@ final class ModelRaft implements LogView {
                         : OptionalLong.empty());
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
         node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
-        node.serve(RollCall.REPORT, (_, _) -> CompletableFuture.completedFuture(gate.report()));
+        node.serve(RollCall.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
         node.serve(
                 RollCall.PLEDGE,
                 (_, claim) -> CompletableFuture.completedFuture(
                         new RollCall.Answer(gate.pledge(claim.term(), claim.last()))));
+        rollCall = new RollCall(GROUP, node, node, this, gate, admissions);
+        expectMembers(members);
+        if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ROLL_CALL_OF_A_MAJORITY) {
+            rollCall.trustVoters();
+        }
         if (bug != Bug.NO_GATE) {
-            new RollCall(GROUP, node, node, this, gate, admissions).start();
+            rollCall.start();
         }
         node.repeat(Duration.ofMillis(100), this::tick);
     }
 
+    private Gate.Report report() {
+        Gate.Report report = gate.report();
+        Gate.Merit merit = report.merit();
+        return bug == Bug.STOPPED_VOTER_COUNTED && report.trusted()
+                ? new Gate.Report(
+                        report.term(),
+                        true,
+                        report.leading(),
+                        report.voters(),
+                        new Gate.Merit(merit.last(), true, -1, false))
+                : report;
+    }
+
     boolean isTrusted() {
         return bug == Bug.NO_GATE || gate.isTrusted();
+    }
+
+    void expectMembers(List<String> members) {
+        rollCall.expect(members, owner.target());
     }
 
     boolean leads() {
@@ -134,11 +192,11 @@ final class ModelRaft implements LogView {
     }
 
     void write(long value) {
-        disk.log.add(new Entry(disk.term, value));
+        disk.log.add(new Entry(disk.term, value, List.of(), List.of()));
     }
 
     CompletableFuture<Boolean> confirmLeadership() {
-        return termChecks.confirm(GROUP, disk.term, voters);
+        return termChecks.confirm(GROUP, disk.term, configuration());
     }
 
     private void tick() {
@@ -146,6 +204,9 @@ final class ModelRaft implements LogView {
             lead();
         } else if (node.nanoTime() - standAtNanos >= 0) {
             leader = Optional.empty();
+            if (!configuration().isEligible(node.self())) {
+                return;
+            }
             switch (isTrusted() ? new Gate.Candidacy.Ask() : gate.stand(disk.term + 1)) {
                 case Gate.Candidacy.Ask _ -> askForVotes();
                 case Gate.Candidacy.Granted _ -> {
@@ -168,6 +229,10 @@ final class ModelRaft implements LogView {
         stand();
         long term = disk.term;
         Set<String> votes = new HashSet<>(Set.of(node.self()));
+        Voters voters = configuration();
+        if (voters.isQuorum(votes)) {
+            takeOffice();
+        }
         for (String peer : peers()) {
             node.call(peer, VOTE, new Vote(term, last()), TIMEOUT).thenAccept(reply -> {
                 see(reply.term());
@@ -180,7 +245,8 @@ final class ModelRaft implements LogView {
     }
 
     private Reply onVote(String candidate, Vote vote) {
-        if (!isTrusted()) {
+        boolean hasStoppedVoting = leader.isEmpty() && !configuration().isEligible(node.self());
+        if (!isTrusted() || hasStoppedVoting || !configuration().current().contains(candidate)) {
             return new Reply(0, false, Optional.empty());
         }
         see(vote.term());
@@ -196,15 +262,12 @@ final class ModelRaft implements LogView {
     private void takeOffice() {
         leader = Optional.of(node.self());
         markers.clear();
-        for (String peer : peers()) {
-            Progress progress = new Progress();
-            progress.next = disk.log.size();
-            progress.contactNanos = node.nanoTime();
-            followers.put(peer, progress);
-        }
-        write(random.nextLong());
+        followers.clear();
+        peers().forEach(this::progressOf);
+        // Ratis goes straight to the new voters if it is elected during a change.
+        configure(configuration().current(), List.of());
         if (mayLead()) {
-            observer.elected(disk.term);
+            owner.elected(disk.term);
         }
     }
 
@@ -214,14 +277,65 @@ final class ModelRaft implements LogView {
 
     private void lead() {
         if (!hasQuorum(progress -> node.nanoTime() - progress.contactNanos < patienceNanos)) {
-            leader = Optional.empty();
-            postponeElection();
+            resign();
         } else if (mayLead()) {
+            if (hasQuorum(_ -> false)) {
+                commit(disk.log.size() - 1);
+            }
             followers.forEach(this::replicate);
+            if (isTrusted() && commit >= disk.configured()) {
+                stepTowards(owner.target());
+            }
         }
     }
 
+    /** One voter at a time, additions first. A leader that is to go resigns instead. */
+    private void stepTowards(List<String> target) {
+        List<String> current = configuration().current();
+        Optional<String> joining =
+                target.stream().filter(name -> !current.contains(name)).findFirst();
+        Optional<String> leaving =
+                peers().stream().filter(name -> !target.contains(name)).findFirst();
+        if (!configuration().previous().isEmpty()) {
+            configure(current, List.of());
+        } else if (joining.isPresent()) {
+            if (progressOf(joining.get()).match >= 0) {
+                configure(
+                        Stream.concat(current.stream(), joining.stream())
+                                .sorted()
+                                .toList(),
+                        current);
+            }
+        } else if (leaving.isPresent()) {
+            configure(
+                    current.stream().filter(name -> !name.equals(leaving.get())).toList(), current);
+        } else if (!target.contains(node.self())) {
+            resign();
+        }
+    }
+
+    private void configure(List<String> current, List<String> previous) {
+        disk.log.add(new Entry(disk.term, random.nextLong(), current, previous));
+        followers.keySet().retainAll(peers());
+    }
+
+    private Progress progressOf(String peer) {
+        return followers.computeIfAbsent(peer, _ -> {
+            Progress progress = new Progress();
+            progress.trailing = new Trailing(peer, configuration());
+            progress.next = disk.log.size();
+            progress.contactNanos = node.nanoTime();
+            return progress;
+        });
+    }
+
+    private void resign() {
+        leader = Optional.empty();
+        postponeElection();
+    }
+
     private boolean hasQuorum(Predicate<Progress> counts) {
+        Voters voters = configuration();
         return voters.isQuorum(voters.all().stream()
                 .filter(name -> name.equals(node.self()) || counts.test(followers.get(name)))
                 .toList());
@@ -230,14 +344,17 @@ final class ModelRaft implements LogView {
     private void replicate(String peer, Progress progress) {
         long term = disk.term;
         int from = progress.next;
-        int to = Math.min(disk.log.size(), from + BATCH);
-        Append append = new Append(
-                term, admissions.pass(peer, term), at(from - 1), List.copyOf(disk.log.subList(from, to)), commit);
+        int to = Math.clamp(rationEnd(progress.trailing), from, from + BATCH);
+        List<Entry> entries = IntStream.range(from, to)
+                .mapToObj(index -> entryFor(peer, index))
+                .toList();
+        Append append = new Append(term, admissions.pass(peer, term), at(from - 1), entries, commit);
         node.call(peer, APPEND, append, TIMEOUT).thenAccept(reply -> {
             see(reply.term());
             if (!leads() || disk.term != term) {
                 return;
             }
+            progress.doubtful = reply.refusal().filter(Gate.Refusal::doubtful).isPresent();
             if (reply.refusal().isPresent()) {
                 admissions.refused(peer, term, reply.refusal().get());
                 return;
@@ -251,6 +368,24 @@ final class ModelRaft implements LogView {
                 }
             }
         });
+    }
+
+    private long rationEnd(Trailing trailing) {
+        if (bug == Bug.NO_RATION || !trailing.appliesUnder(configuration())) {
+            return disk.log.size();
+        }
+        List<Trailing.Follower> held = followers.entrySet().stream()
+                .map(follower -> new Trailing.Follower(
+                        follower.getKey(), follower.getValue().match, follower.getValue().doubtful))
+                .toList();
+        return trailing.end(configuration(), disk.configured(), held, disk.log.size() - 1);
+    }
+
+    private Entry entryFor(String peer, int index) {
+        Entry entry = disk.log.get(index);
+        return entry.voters().hasAlone(peer) && index < disk.configured() && bug != Bug.REFILLED_WITH_ITS_TIME_ALONE
+                ? new Entry(entry.term(), entry.value(), configuration().current(), List.of())
+                : entry;
     }
 
     private Reply onAppend(String from, Append append) {
@@ -285,7 +420,7 @@ final class ModelRaft implements LogView {
     private void commit(int index) {
         while (commit < index) {
             commit++;
-            observer.applied(commit, disk.log.get(commit));
+            owner.applied(commit, disk.log.get(commit));
             CompletableFuture<Long> marker = markers.remove(commit);
             if (marker != null && leads()) {
                 marker.complete((long) commit);
@@ -305,14 +440,26 @@ final class ModelRaft implements LogView {
         standAtNanos = node.nanoTime() + random.nextLong(ELECTION_NANOS, 2 * ELECTION_NANOS);
     }
 
+    Voters configuration() {
+        int index = disk.configured();
+        return index < 0 ? firstVoters : disk.log.get(index).voters();
+    }
+
     private List<String> peers() {
-        return voters.all().stream().filter(name -> !name.equals(node.self())).toList();
+        return configuration().all().stream()
+                .filter(name -> !name.equals(node.self()))
+                .toList();
     }
 
     private Machine.Position at(int index) {
         return index < 0
                 ? Machine.Position.NONE
                 : new Machine.Position(disk.log.get(index).term(), index);
+    }
+
+    @Override
+    public String toString() {
+        return "%n  term %d, %s, %s, %s".formatted(disk.term, leader, configuration(), gate.report());
     }
 
     @Override
@@ -333,11 +480,11 @@ final class ModelRaft implements LogView {
     @Override
     public Voters voters() {
         if (bug != Bug.ROLL_CALL_OF_A_MAJORITY) {
-            return voters;
+            return configuration();
         }
         return new Voters(
                 Stream.concat(Stream.of(node.self()), peers().stream())
-                        .limit(voters.all().size() / 2 + 1)
+                        .limit(configuration().all().size() / 2 + 1)
                         .toList(),
                 List.of());
     }

@@ -1,0 +1,148 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.cluster.raft.ModelRaft.Bug;
+import io.cutline.cluster.raft.ModelRaft.Disk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The same faults while voters are added, removed and swapped. Only one disk is lost at a time, as several old disks can
+ * make up a whole earlier set of voters.
+ */
+final class MovingStory extends DoubtStory {
+    /** Nodes that lost their disk and have not been trusted since. */
+    private final Set<String> recovering = new TreeSet<>();
+
+    MovingStory(long seed, Bug bug, int voters) {
+        super(seed, bug, voters);
+    }
+
+    @Override
+    void disturb(String name) {
+        recovering.removeIf(other -> copies.get(other).isTrusted());
+        switch (random.nextInt(8)) {
+            case 0 -> move();
+            case 1 -> strikeInMidChange(name);
+            case 2 -> restartInMidRefill(name);
+            default -> super.disturb(name);
+        }
+        settle();
+    }
+
+    private void move() {
+        if (!target.equals(members) || committed.isEmpty()) {
+            return;
+        }
+        Set<String> next = new TreeSet<>(members);
+        if (random.nextBoolean()) {
+            next.remove(anyNode());
+        }
+        if (next.isEmpty() || random.nextInt(3) > 0) {
+            next.add(NODES.get(random.nextInt(NODES.size())));
+        }
+        target = List.copyOf(next);
+        tellCopies();
+        for (String joining : target) {
+            if (!names.contains(joining)) {
+                names.add(joining);
+                disks.put(joining, new Disk());
+                start(joining);
+            }
+        }
+    }
+
+    /** A change lasts a few round trips, so faults at random times would seldom meet one. */
+    private void strikeInMidChange(String name) {
+        heal();
+        move();
+        sim.runUntil(() -> leaderInMidChange().isPresent(), Duration.ofSeconds(3));
+        leaderInMidChange().ifPresent(leader -> {
+            runBriefly(200);
+            cutOneLink(leader, name);
+            use(leader);
+            runBriefly(300);
+            if (random.nextBoolean()) {
+                replaceDisk(leader, backups.getOrDefault(leader, new Disk()));
+            } else {
+                start(leader);
+            }
+        });
+    }
+
+    private Optional<String> leaderInMidChange() {
+        return names.stream()
+                .filter(name -> copies.get(name).leads()
+                        && !copies.get(name).configuration().previous().isEmpty())
+                .findFirst();
+    }
+
+    /** Cuts a copy's log short among the configurations of the past. */
+    private void restartInMidRefill(String name) {
+        replaceDisk(name, new Disk());
+        sim.runUntil(() -> !disks.get(name).log.isEmpty(), Duration.ofSeconds(4));
+        runBriefly(random.nextBoolean() ? 100 : 2000);
+        start(name);
+    }
+
+    private void tellCopies() {
+        copies.values().forEach(copy -> copy.expectMembers(members));
+    }
+
+    private void runBriefly(int mostMillis) {
+        sim.run(Duration.ofMillis(random.nextInt(mostMillis)));
+    }
+
+    private boolean hasMoved() {
+        return committed.reversed().stream()
+                .filter(entry -> !entry.current().isEmpty())
+                .findFirst()
+                .filter(entry -> entry.voters().equals(new Voters(target, List.of())))
+                .isPresent();
+    }
+
+    /** As the metadata does: it records a finished move, and the copies that are left over are deleted. */
+    private void settle() {
+        if (hasMoved()) {
+            members = target;
+            names.stream()
+                    .filter(name -> !members.contains(name))
+                    .forEach(name -> node(name).crash());
+            List.of(names, disks.keySet(), copies.keySet(), recovering).forEach(nodes -> nodes.retainAll(members));
+            tellCopies();
+        }
+    }
+
+    /** A disk from a time alone carries a mark, and is emptied if it ever returns. */
+    @Override
+    void backUp(String name) {
+        backups.put(name, hasLoneVoter() ? new Disk() : disks.get(name).copy());
+    }
+
+    @Override
+    boolean mayReplace(String name, Disk older) {
+        return !hasLoneVoter() && recovering.stream().allMatch(name::equals);
+    }
+
+    @Override
+    void replaceDisk(String name, Disk older) {
+        if (mayReplace(name, older)) {
+            super.replaceDisk(name, older);
+            recovering.add(name);
+        }
+    }
+
+    private boolean hasLoneVoter() {
+        return members.size() == 1 || target.size() == 1;
+    }
+
+    @Override
+    void recover() {
+        heal();
+        check(sim.runUntil(this::hasMoved, Duration.ofMinutes(3)), "the group did not recover and finish its move");
+        settle();
+        super.recover();
+    }
+}
