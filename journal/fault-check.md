@@ -1,0 +1,71 @@
+# The fault check
+
+## The problem
+
+Each layer had its own simulation or property test, written by its author. Nothing held the assembled system against the
+promises as a client sees them. The check was written from the public interface, before its author had read the nodes'
+code. [docs/promises.md](../docs/promises.md) says what it does and lists the runs.
+
+## Choices
+
+**No search for a linearization.** Cutline tells a client each write's shard and number and each answer's cut, so the order
+is given and only has to be consistent with real time. "Never torn" is then one comparison for each cut: the last write to
+be sent that it holds, against the first to be revealed that it leaves out. That is cheap enough to apply to all 12 million
+writes of a run and not only to planted chains. A general checker was not tried.
+
+**One writer for each document, who leaves it after an unknown outcome.** The history is then complete, so every probe
+answer has exactly one right value. The price is that two clients never race on one document.
+
+**Clients that stay with their node.** The benchmark's clients move away from a node that is down, as a load balancer would.
+A stale voice is heard only by those who stay.
+
+**A relay and not a packet filter.** The kernel at hand had no `netem`, and a filter needs root. Each node gets a hosts file of
+its own, which sends each pair's traffic through its own loopback address. The relay turned out harsher than a real one-way
+partition: there TCP's acknowledgements are lost too, so the deaf node soon falls silent. Through the relay it goes on
+talking, and that found the third and fourth faults below, which the one-way partition on real machines did not show.
+
+## What it found
+
+`check` saw no wrong answer and no lost write. It saw four ways to be late, and a unit test run beside it lost writes.
+
+**1. Handing leaders back starved the cuts** (promise 4, seed 1: p99 of 1,562 ms on a green cluster, on a busy machine). After a
+restart each node handed back one group a second, to spare the writes. But a cut needs every group at one instant, and a
+hand-over voids the instants for some 200 ms before it and 300 ms after. Several nodes in turn leave few. Now all
+hand-overs fall on multiples of 5 s by the wall clock (938ac82). On six real machines the oldest cut while healthy went from
+1,564 ms to 820 ms, in runs with different faults; the p99 was within the promise in both, 396 ms and 503 ms.
+
+**2. A leader with a full disk kept the lead** (promise 6, seed 3). It refused its groups' writes for the whole 8 s although
+two copies had space, and then its copies failed one by one, each with an election: cuts aged 7 s. Refusing is what was
+specified, and promise 6 does not name full disks, so the check could have been called too strict. Handing over was as
+little work (1fb26ed). Writes then stalled for 58 and 211 ms, and cuts aged 0.8 s.
+
+**3. A deaf leader put off its own replacement** (promise 6, seeds 2, 21 and 22, three times of three: cuts aged 5.2 to 5.8 s).
+It could send but not receive, so it pinged its followers for the 1.8 s that it takes to resign, and only then did their
+timers start. It now stops pinging a follower after 600 ms without an answer (5365ecc).
+
+**4. And then it put it off again.** We took 3 for the whole cause. Of six more deaf spells one still aged the cuts 5,044 ms.
+Ratis restarts a follower's election timer whenever it grants a vote, a pre-vote too, as its bytecode shows. So the deposed
+leader, standing for election, could hold back the two that were able to win. A copy now hears from a peer before it asks it
+for a pre-vote (1542da5). That adds a round trip to each election, which by our reckoning halves the round trip at which a
+group can still elect, to about half a second. With the same seed and faults, the oldest cut was then 3,332 ms.
+
+**5. An index made just after the cluster formed had one copy** (promise 5). `FormingTest` failed once on a busy machine, with
+groups of "1 of 3 copies" whose only disk it had wiped. The metadata lists the founders one by one, and is green with the
+first. An index created in between was placed on that node alone, and acknowledged writes. The launcher waits for all nodes,
+which is why `check` never met it. Creating an index now waits until the founders are listed (97007f2). The cause was read from the
+failure's message and the code, and there is no test that forces the race. It remains true that an index created while
+fewer than three nodes are up starts with fewer copies, and is yellow.
+
+## What was wrong with the check
+
+- The planted `trust-any-disk` broke ten promises on a busy machine, but not promise 7, for which it was planted: the two
+  doubtful nodes were left alone for 3 s, and had not elected a leader yet. The spell now grows with the time that they take
+  to start, and every later `GET` counts too (9214247).
+- A fault that is aimed at any node may hit one that has not got its leaders back from the last. Such a fault shows a stall of
+  20 to 50 ms, and proves little.
+
+## Not explained
+
+With seed 2, on a machine whose load was three times its cores, `empty-disk` and `old-disk` aged the cuts 5.8 and 7.4 s, and
+the logs show hand-overs timing out. On quiet machines the same faults gave at most 3.2 s, but that was after the first fix.
+We take it for overload, and have not shown it.
