@@ -47,9 +47,9 @@ The scan rows show no more than noise: a later run of the second column gave 0.9
 of [column scans](column-scans.md). The write row decides it: six nodes would spend 8.2 cores against 2.4 to 2.7. In the profile of the tail, about a quarter each went to
 flushes and to merges, 15% to finding an id's old version in the segments, 11% to Lucene's commit, and 8% to parsing JSON.
 Loading costs 22 to 25 CPU-µs a document, and 33 into one shard of 8 million, where a quarter is looking up ids that are not
-there. A Bloom filter for each segment should remove most of that; we have not built it.
+there. Each segment has since been given [a Bloom filter](sustained-writes.md) for that.
 
-So an index's `refresh_interval` means nothing to a shard, and we took it out of the shard's settings.
+So an index's `refresh_interval` means nothing here. The API accepts it, and neither keeps nor reports it.
 
 ## Tombstones and wrong clocks
 

@@ -27,12 +27,12 @@ promoted. A bulk, like a join, waits for the slowest of six nodes.
 | change | why | commit |
 | --- | --- | --- |
 | A document in a tail is one array, its id is a slot in a table of longs, and remembered results are encoded | Two objects survive a write, not twenty. | d221246 |
-| Merges over 1 MB, not 16, write their parts to files | Files in memory were about a quarter of what merges allocated. | d221246 |
+| Merges over 1 MB, not 16, write their parts to files | Files in memory were over a third of what merges allocated. | d221246 |
 | A Bloom filter of ids for each segment, a byte an entry | Seeking ids fell from 5.7% of the CPU to 2.5%. | 4c07f12 |
 | Ratis's metrics are replaced by none | They took 1.8%, and kept samples of every entry. | ec54dac |
 | News of a commit waits 50 ms for an entry to ride on, not 20 | By arithmetic, a fifth fewer appends. | ec54dac |
 | A checkpoint's commits are spread over 22 s, not 6 | Flushes and the merges after them came in bursts. | 7c5b533 |
-| The garbage at which a segment is rewritten is 20 to 32% by shard, not 25 | All shards reached it at once, and the disk went from 5.5 to 8.2 GB. | 1bf97c2 |
+| The garbage at which a segment is rewritten is 20 to 32% by shard, not 25 | Shards gather garbage at one pace, and one wave of merges took the disk from 5.5 to 8.2 GB. | 1bf97c2 |
 
 They were timed together, not one by one. No fsync or check was removed.
 
@@ -67,7 +67,7 @@ Against the baseline, ab337c8, alternately, for the 20 s after a warm-up of 30:
 **In that window the new code costs more.** The disk grows by 1.5 GB just then, so it looks like the first merge of each shard's
 loaded segments. We think that smaller tails mean fewer flushes during the load, so that this merge falls due later, but did not
 confirm it. We have no long run of the baseline, so we cannot say that steady writes got cheaper. What the runs show is faster
-loading and less of the collector: in the long run a node paused once in 4 s, for 20 ms, which is 0.5% of the time.
+loading and less of the collector: in the long run a node paused once in 4 s, for 20 ms, which is 0.4% of the time.
 
 ## Is it level?
 
@@ -79,7 +79,7 @@ about as busy, for half an hour, before these changes ([timeline](../results/wri
 | disk, MB | 408 | 490 | 572 | 613 | 629 | 639 | 653 |
 | largest node, MB | 1,005 | 1,020 | 1,027 | 1,036 | 1,027 | 1,033 | 1,093 |
 
-Open files stayed at 467. The disk's growth falls from 27 MB a minute to 2 once tombstones expire. Logs were 58% of it by then, and
+Open files stayed at 467. The disk's growth falls from 27 MB a minute to 2 once tombstones expire. Logs were 57% of it by then, and
 each keeps up to eight spare files, which a quiet group takes long to fill. That is the likely rest, but the run did not reach its end.
 
 ## Known limits

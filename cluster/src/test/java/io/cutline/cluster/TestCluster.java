@@ -171,7 +171,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     void createIndex(String name, int shards, int replicas) {
-        admin().createIndex(name, new IndexSettings(shards, replicas, 1000, 65_000), MAPPING)
+        admin().createIndex(name, new IndexSettings(shards, replicas, 65_000), MAPPING)
                 .join();
     }
 

@@ -87,7 +87,7 @@ final class CutWorld {
                     new Group(new UUID(1, sim.random().nextLong()), uuid, infos.size(), new ModelLog<>(sim, members)));
             infos.add(new GroupInfo(groups.getLast().id(), infos.size(), 1, members, members));
         }
-        return new IndexInfo(name, uuid, 0, true, new IndexSettings(infos.size(), 2, 1000, 100), Mapping.EMPTY, infos);
+        return new IndexInfo(name, uuid, 0, true, new IndexSettings(infos.size(), 2, 100), Mapping.EMPTY, infos);
     }
 
     List<ModelLog<?>> logs() {

@@ -20,7 +20,7 @@ class ReusedNumbersTest {
     private static final IndexInfo INDEX = index(new UUID(0, 1));
 
     private static IndexInfo index(UUID uuid) {
-        return new IndexInfo("a", uuid, 0, true, new IndexSettings(2, 0, 1000, 100), Mapping.EMPTY, GROUPS);
+        return new IndexInfo("a", uuid, 0, true, new IndexSettings(2, 0, 100), Mapping.EMPTY, GROUPS);
     }
 
     private static Map<UUID, Cut.Numbers> numbers(UUID of, int epoch, long... seqNos) {

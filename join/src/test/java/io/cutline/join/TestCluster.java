@@ -93,7 +93,7 @@ final class TestCluster implements AutoCloseable {
             List<String> members = List.of(NODES.get(group % 3), NODES.get((group + 1) % 3));
             groups.add(new GroupInfo(UUID.randomUUID(), 2 * group, 2, members, members));
         }
-        var settings = new IndexSettings(2 * groupCount, 1, 1000, maxTerms);
+        var settings = new IndexSettings(2 * groupCount, 1, maxTerms);
         IndexInfo index = new IndexInfo(name, uuid, 0, true, settings, mapping, groups);
         for (int shard = 0; shard < settings.shards(); shard++) {
             for (String node : index.groupOf(shard).members()) {

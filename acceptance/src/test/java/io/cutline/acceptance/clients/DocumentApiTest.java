@@ -44,8 +44,8 @@ class DocumentApiTest {
                         .json()
                         .at("/life/settings/index")
                         .toString())
-                .contains(
-                        "\"number_of_shards\":\"2\"", "\"number_of_replicas\":\"1\"", "\"refresh_interval\":\"500ms\"");
+                .contains("\"number_of_shards\":\"2\"", "\"number_of_replicas\":\"1\"")
+                .doesNotContain("refresh_interval");
         assertError(first.put("/life/_doc/1", "{\"place\": {\"zip\": \"x\"}}"), 400, "mapper_parsing_exception");
         assertThat(first.send("HEAD", "/life", "").status()).isEqualTo(200);
         second.delete("/life").require();

@@ -3,13 +3,12 @@ package io.cutline.cluster.state;
 import io.cutline.core.ErrorCode;
 
 /** What an index is created with. */
-public record IndexSettings(int shards, int replicas, long refreshMillis, int maxTermsCount) {
-    public static final IndexSettings DEFAULT = new IndexSettings(1, 2, 1000, 65_000);
+public record IndexSettings(int shards, int replicas, int maxTermsCount) {
+    public static final IndexSettings DEFAULT = new IndexSettings(1, 2, 65_000);
 
     public IndexSettings {
         require("number_of_shards", shards, 1, 4096);
         require("number_of_replicas", replicas, 0, 6);
-        require("refresh_interval", refreshMillis, 1, Long.MAX_VALUE);
         require("max_terms_count", maxTermsCount, 1, Integer.MAX_VALUE);
     }
 

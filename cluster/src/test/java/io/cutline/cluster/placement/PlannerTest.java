@@ -34,7 +34,7 @@ class PlannerTest {
         for (int run = 0; run < 2000; run++) {
             int nodes = random.nextInt(1, random.nextBoolean() ? 10 : 200);
             IndexSettings settings =
-                    new IndexSettings(random.nextInt(1, random.nextBoolean() ? 10 : 600), random.nextInt(4), 1000, 1);
+                    new IndexSettings(random.nextInt(1, random.nextBoolean() ? 10 : 600), random.nextInt(4), 1);
             World world = new World(random, nodes);
             List<GroupInfo> groups = Layout.groups(world.state, settings, random);
             String story = "seed %d: %s on %d nodes".formatted(seed, settings, nodes);
@@ -120,7 +120,7 @@ class PlannerTest {
 
         void createIndex(int shards, int replicas) {
             if (!Layout.takers(state).isEmpty()) {
-                IndexSettings settings = new IndexSettings(shards, replicas, 1000, 1);
+                IndexSettings settings = new IndexSettings(shards, replicas, 1);
                 state = state.withIndex(new IndexInfo(
                         "i" + state.indices().size(),
                         new UUID(0, 0),

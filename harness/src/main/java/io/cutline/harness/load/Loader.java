@@ -82,13 +82,7 @@ public final class Loader {
     private void create(Table table, int replicas) {
         Map<String, Object> properties = new LinkedHashMap<>();
         table.fields().forEach(field -> properties.put(field.name(), Map.of("type", field.type())));
-        var settings = Map.of(
-                "number_of_shards",
-                data.profile().shards(table),
-                "number_of_replicas",
-                replicas,
-                "refresh_interval",
-                "1s");
+        var settings = Map.of("number_of_shards", data.profile().shards(table), "number_of_replicas", replicas);
         rest.put(
                         "/" + table.index(),
                         Json.write(Map.of("settings", settings, "mappings", Map.of("properties", properties))))

@@ -76,7 +76,7 @@ final class SimulatedScans {
             groups.add(new GroupInfo(new UUID(1, group), 2 * group, 2, members, members));
         }
         index = new IndexInfo(
-                "orders", new UUID(0, 0), 0, true, new IndexSettings(SHARDS, 2, 1000, 10), Mapping.EMPTY, groups);
+                "orders", new UUID(0, 0), 0, true, new IndexSettings(SHARDS, 2, 10), Mapping.EMPTY, groups);
         WORKERS.forEach(this::startWorker);
         SimNode coordinator = sim.start("coordinator");
         dispatcher = new Dispatcher(coordinator, coordinator, new Catalog() {

@@ -6,13 +6,13 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
-import java.time.Duration;
 
 /** An index's settings as JSON. Keys may be nested or dotted, with or without {@code index}, and numbers may be strings. */
 final class SettingsJson {
     private static final String SHARDS = "number_of_shards";
     private static final String REPLICAS = "number_of_replicas";
     private static final String REFRESH = "refresh_interval";
+    private static final String NEVER = "-1";
     private static final String MAX_TERMS = "max_terms_count";
 
     private SettingsJson() {}
@@ -21,13 +21,14 @@ final class SettingsJson {
         ObjectNode flat = Json.object();
         flatten("", Json.asObject(settings, "settings"), flat);
         Json.allowOnly(flat, "settings", SHARDS, REPLICAS, REFRESH, MAX_TERMS);
+        // Clients send this, but every write is readable as soon as it is applied. It is checked, and not kept.
+        if (flat.hasNonNull(REFRESH) && !flat.get(REFRESH).asText().equals(NEVER)) {
+            TimeValue.parse(REFRESH, flat.get(REFRESH).asText());
+        }
         IndexSettings defaults = IndexSettings.DEFAULT;
         return new IndexSettings(
                 integer(flat, SHARDS, defaults.shards()),
                 integer(flat, REPLICAS, defaults.replicas()),
-                flat.hasNonNull(REFRESH)
-                        ? TimeValue.parse(REFRESH, flat.get(REFRESH).asText()).toMillis()
-                        : defaults.refreshMillis(),
                 integer(flat, MAX_TERMS, defaults.maxTermsCount()));
     }
 
@@ -37,7 +38,6 @@ final class SettingsJson {
         json.putObject("index")
                 .put(SHARDS, Integer.toString(settings.shards()))
                 .put(REPLICAS, Integer.toString(settings.replicas()))
-                .put(REFRESH, TimeValue.format(Duration.ofMillis(settings.refreshMillis())))
                 .put(MAX_TERMS, Integer.toString(settings.maxTermsCount()))
                 .put("uuid", index.uuid().toString());
         return json;
