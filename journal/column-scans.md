@@ -83,7 +83,7 @@ race, and survived the threaded test. `PostingsTest` now holds old postings whil
 The aim was 1 to 3 CPU-ms for a whole query, and we are at several times that. The profile is now flat: the scan loop is
 under a fifth, and the rest is cache misses spread over some hundreds of small parts, the key look-up on each of six nodes,
 and gathering the output. Tuning will not close that gap. One set of postings for the whole node, which the spike measured at
-1.4 ms when built once, might; nobody has yet kept one current under writes.
+1.4 ms when built once, might. That became [projections](join-cpu.md).
 
 Several shards of 8 million documents do not fit the budget of a 2 GB heap. They would evict and rebuild in turn. Moving codes
 and dictionaries off the heap, into mapped files, is the way out.
