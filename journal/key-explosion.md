@@ -97,16 +97,21 @@ The property test covers that path, but we have not timed it, and it visits ever
 | the aggregate in 2 s, and then in 1 s | on one node, a median of 1.4 s and a worst of 2.1 s beside light queries | 40 |
 | | on one node 2.8 to 4.5 s; divided among six, alternately, 1.5 to 2.9 s | 180 to 210 |
 | | divided, 0.68 to 1.15 s in seven runs, median 1.02; the first after a restart, which builds the columns, 6.9 s | 22 |
+| | divided, beside 20,000 writes a second and light queries: a median of 4.0 s and a worst of 8.6 s | 50 to 70 |
 | light queries keep a p99 of 150 ms beside it | `buyer` 120 ms and `search` 130 ms, at 50 a second, with the join on one node and no writes | 40 |
 | | 2,360 and 1,760 ms, with the join divided | 90 to 110 |
 | | 6.1 s beside 20,000 writes a second and exports, on nodes that had taken no write since starting; 1.0 s in the last ten seconds | 20 to 60 |
+| | 1.4 and 1.5 s beside those writes, five minutes later | 50 to 70 |
 | the export at 3 million rows a second | 0.9 to 1.8 million once the first row has come, which takes 0.8 to 1.6 s | 45 |
+| | 0.5 to 0.9 million, after 1.8 to 2.2 s, with the later code and after the writes | 50 |
 | a node under 4 GB | 3.3 to 3.5 GB in those runs | |
 
-Every answer that the benchmark replayed was right: 35 aggregates, 6 exports and 487 light queries.
+Every answer that the benchmark replayed was right: 50 aggregates, 6 exports and 517 light queries.
 
-One second is borderline, and the export's rate is missed. Nor do we know whether the second row for light queries is the machine's doing or the division's,
-which costs more CPU, since every node tests its terms against six filters. It needs a quiet machine.
+Alone, the aggregate meets 2 s and is near 1 s. **Beside writes it misses, and so do the light queries;** the export's rate is missed throughout.
+The light queries met their target in one run only, before joins were divided and scans had projections. We have not separated those two changes
+from the writes and from the machine's load. There are two leads. Dividing costs CPU, since every node tests its terms against six filters. And in the last
+run every node spent a tenth of its time in collector pauses, the longest 135 to 200 ms and once 665, with about 1.5 GB in use after each.
 
 The export is bound by the one thread that decodes and probes. We tried dividing it too, with shares that return their joined rows. At load 130
 to 180 the median went from 3.9 to 3.4 s, inside the noise, and a result too large for a share's reply is computed twice. We did not keep it.
