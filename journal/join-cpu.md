@@ -53,7 +53,7 @@ shards, including opening the readers and looking up the keys:
 | 20,000 keys alone | 13 | **15** | 26 | 26 | 250,000 | 249,000 |
 
 (The first and third rows of the fourth column ran under the profiler.) The cost now follows the keys, at 0.5 to 1.3 µs each, and
-long lists gain little or lose. The price is memory, 257 MB a node on top of 159, and a ninth more CPU in the store's write path:
+long lists gain little or lose. The price is memory, 120 to 260 MB a node in different runs, on top of about 150, and a ninth more CPU in the store's write path:
 0.52 cores against 0.47 at 9,500 writes a second.
 
 ## Text: left in the shards, then copied
@@ -74,6 +74,35 @@ Each was chosen from a profile. None was timed alone: the noise was larger than 
 | The coordinator prefers itself, and then the node that holds most of what is left, so that two nodes can cover an index | decoding, key look-up and table index, about 20%, are paid on each node |
 | More of the misses in a dictionary look-up overlap | 10% |
 | Cursors have a codec written by hand | 2% of coordinators |
+
+## Ten times the data
+
+`NodeBenchmark -DlistScale=10 60 83400 600000 0 60` has shards the size of `large`'s. CPU-ms for 20 of them, which is how a group is
+cut there. A whole query reads 24 such pieces, where on `standard` it reads 6 groups, but looks its keys up only once a node.
+
+| scan | parts | projection |
+| --- | --- | --- |
+| 20,000 keys, since a date | 11.9 | 10.4 |
+| 500 keys, since a date | 1.6 | 0.19 |
+| newest 100 for 20,000 keys | 7.7 | 8.9 (it reads the parts too: so long a list is not worth a projection to a sort) |
+| newest 100 for 500 keys | 1.9 | 0.31 |
+| 6,000 keys and one status | 6.6 | 2.9 |
+| one buyer, since a date | 0.87 | 0.07 |
+
+The third row visits under 5,000 rows, so its 8 ms are nearly all the look-up of the keys. That alone is five times the whole of the
+same scan on `standard`. **So `latest` should be expected to miss its target of three times the cost.** Neither `large` nor `slice`
+was run on a cluster with this change.
+
+## Tried and dropped
+
+We guessed that a key's misses in the columns did not overlap, and tried two cures side by side with the plain code. For 2,000 keys
+since a date, in CPU-ms, loaded and then after some writes:
+
+| plain | keys sorted by code, so that memory is read upwards | that, and a pass that only touches the filter's columns |
+| --- | --- | --- |
+| 2.1, 2.0 | 2.4, 2.0 | 2.4, 1.7 |
+
+Neither is outside the noise, and neither was committed.
 
 ## Tests
 
