@@ -49,7 +49,7 @@ scan look heavy, which spreads it, which makes the cluster busier. That was reas
 **A shard is lost once every copy has failed, and the first failure is old** (d62d52a). Seed 88 of the simulation
 failed a scan for which the three copies had never been out together: they had merely each said "behind" once, long
 after an earlier refusal had started the clock. Now (fb715b4) each copy has an unbroken run of failures, and the query
-fails only when the runs overlap for 3 s, or for 15 s if a copy is only behind or busy. Silence is counted in the
+fails only when the runs overlap for 4 s, or for 15 s if a copy is only behind or busy. Silence is counted in the
 coordinator's own ticks, so one that was itself paused blames nobody.
 
 **No simulated scan may fail.** That was the test's first claim, and seed 21 broke it by piling up faults until all

@@ -17,8 +17,14 @@ public final class Seeds {
 
     /** Fails with every seed whose story throws, whether from an assertion or from the code under test. */
     public static void run(int usualCount, LongConsumer story) {
+        run(usualCount, IN_CI, story);
+    }
+
+    /** For a story too slow for thousands of seeds. */
+    public static void run(int usualCount, int countInCi, LongConsumer story) {
         long first = Long.getLong("cutline.seed", 0);
-        int count = Integer.getInteger("cutline.seeds", Boolean.parseBoolean(System.getenv("CI")) ? IN_CI : usualCount);
+        int count =
+                Integer.getInteger("cutline.seeds", Boolean.parseBoolean(System.getenv("CI")) ? countInCi : usualCount);
         NavigableMap<Long, Throwable> failures = Collections.synchronizedNavigableMap(new TreeMap<>());
         LongStream.range(first, first + count).parallel().forEach(seed -> {
             try {

@@ -50,13 +50,15 @@ class ResendSimulationTest {
 
     @Test
     void aWriteIsAppliedAtMostOnceAndItsAnswerIsTrue() {
-        Seeds.run(200, seed -> new Story(seed, true).run());
+        Seeds.run(200, 500, seed -> new Story(seed, true).run());
     }
 
     @Test
     void whileNoCopyRestartsEveryWriteGetsThrough() {
         Seeds.run(
-                200, seed -> assertThat(new Story(seed, false).run()).allMatch(WriteResult.Applied.class::isInstance));
+                200,
+                500,
+                seed -> assertThat(new Story(seed, false).run()).allMatch(WriteResult.Applied.class::isInstance));
     }
 
     private final class Story {

@@ -204,6 +204,7 @@ public final class FanOut implements AutoCloseable {
     }
 
     private void setBack(Part part, String node, Part.Setback setback) {
+        part.forgiveThoseHeard(dispatcher.peers, now());
         part.setBack(node, setback);
         if (part.isHopeless(currentGroups().get(part.group).members(), now())) {
             throw part.failure(job.index().name());
@@ -228,7 +229,8 @@ public final class FanOut implements AutoCloseable {
         if (error instanceof NoReply) {
             peer.failed();
         }
-        var setback = new Part.Setback(now() - silentNanos, now(), error.code(), error.getMessage(), passing);
+        var setback = new Part.Setback(
+                now() - silentNanos, now(), error.code(), error.getMessage(), passing, silentNanos > 0);
         attempt.parts.forEach(part -> setBack(part, attempt.node, setback));
     }
 

@@ -15,7 +15,8 @@ import java.util.stream.Collectors;
 final class Part {
     private static final long LEAST_REST_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MOST_REST_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+    /** Three seconds, and one more for which a single lost ping can hide a node that is there. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(4).toNanos();
     /** A follower may not learn that a write is committed until a new leader is elected. */
     private static final long LONG_PATIENCE_NANOS = Duration.ofSeconds(15).toNanos();
 
@@ -23,19 +24,21 @@ final class Part {
     private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
     /** A time in which a copy gave nothing, and why. It is {@code passing} if the copy is sound and will serve soon. */
-    record Setback(long fromNanos, long toNanos, ErrorCode code, String why, boolean passing) {
+    record Setback(long fromNanos, long toNanos, ErrorCode code, String why, boolean passing, boolean silent) {
         static Setback of(ScanReply.Reason refusal, long nanos) {
             return switch (refusal) {
-                case BEHIND -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "behind the cut", true);
-                case EXPIRED -> new Setback(nanos, nanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false);
-                case NO_TRUSTED_COPY -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "no trusted copy", false);
+                case BEHIND -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "behind the cut", true, false);
+                case EXPIRED ->
+                    new Setback(nanos, nanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false, false);
+                case NO_TRUSTED_COPY ->
+                    new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "no trusted copy", false, false);
             };
         }
 
         private Setback followedBy(Setback next) {
             return next.fromNanos - toNanos > LONGEST_GAP_NANOS
                     ? next
-                    : new Setback(fromNanos, next.toNanos, next.code, next.why, next.passing);
+                    : new Setback(fromNanos, next.toNanos, next.code, next.why, next.passing, next.silent);
         }
     }
 
@@ -85,6 +88,14 @@ final class Part {
         return last == null
                 || nowNanos - last.toNanos()
                         >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
+    }
+
+    /** A node that has spoken since it was given up as silent deserves another try. */
+    void forgiveThoseHeard(Peers peers, long nowNanos) {
+        setbacks.entrySet()
+                .removeIf(entry -> entry.getValue().silent()
+                        && peers.get(entry.getKey()).silentNanos()
+                                < nowNanos - entry.getValue().toNanos());
     }
 
     /** Whether all the copies have been failing at once, for so long that the query should. */
