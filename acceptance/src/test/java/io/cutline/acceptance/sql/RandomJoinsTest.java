@@ -21,6 +21,11 @@ class RandomJoinsTest {
     @ParameterizedTest(name = "seed {0}, {1}")
     @MethodSource("runs")
     void everyAnswerEqualsPostgres(long seed, Layout layout, Twins twins) throws SQLException {
+        run(seed, layout, twins);
+    }
+
+    /** Gives the queries that it asked. */
+    static List<Query> run(long seed, Layout layout, Twins twins) throws SQLException {
         Dice dice = new Dice(seed * 100 + layout.shards());
         twins.load(RandomTables.generate(dice), layout);
         List<Query> queries;
@@ -40,6 +45,7 @@ class RandomJoinsTest {
                 .expect(Verdict.WRONG, 0)
                 .expect(Verdict.REFUSED, 0)
                 .expect(Verdict.SAME_ERROR, 0);
+        return queries;
     }
 
     /** A known limit: each level of correlated subqueries copies the plan around it. A small statement has no excuse. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @ExtendWith(Twins.Shared.class)
 class SqlCasesTest {
-    private static final List<String> FILES =
+    static final List<String> FILES =
             List.of("joins", "subqueries", "aggregates", "ordering", "numbers", "text", "times", "types", "names");
 
     static List<Layout> layouts() {
@@ -36,7 +36,7 @@ class SqlCasesTest {
         run("large-tables", List.of("large"), Layout.ORDINARY, twins);
     }
 
-    private static void run(String tables, List<String> files, Layout layout, Twins twins) throws SQLException {
+    static void run(String tables, List<String> files, Layout layout, Twins twins) throws SQLException {
         twins.load(Fixture.tables(twins.postgres(), Resources.read("sql/" + tables + ".sql")), layout);
         List<String> lines = files.stream()
                 .flatMap(file -> Resources.read("sql/" + file + ".sql").lines())

@@ -23,8 +23,9 @@ final class Twins implements AutoCloseable {
     private static final int CLIENTS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 6);
 
     private final Postgres postgres = new Postgres();
-    private final LocalCluster cluster = LocalCluster.ofNodes(NODES).heap("1g").start();
-    private final Indices indices = new Indices(cluster.rest(0));
+    private final Strain strain;
+    private final LocalCluster cluster;
+    private final Indices indices;
     private List<Table> loaded = List.of();
 
     static final class Shared implements ParameterResolver {
@@ -39,7 +40,17 @@ final class Twins implements AutoCloseable {
         }
     }
 
-    Twins() throws IOException, SQLException {}
+    Twins() throws IOException, SQLException {
+        this(Strain.NONE);
+    }
+
+    Twins(Strain strain) throws IOException, SQLException {
+        this.strain = strain;
+        LocalCluster.Builder builder = LocalCluster.ofNodes(NODES).heap("1g");
+        strain.properties().forEach(builder::property);
+        cluster = builder.start();
+        indices = new Indices(cluster.rest(0));
+    }
 
     Postgres postgres() {
         return postgres;
@@ -70,6 +81,7 @@ final class Twins implements AutoCloseable {
             try (Connection ours = inUtc(cluster.connect(client % NODES));
                     Connection theirs = inUtc(postgres.connect())) {
                 awaitLoadedRows(ours);
+                sendKeys(ours, strain.keyTravel(client));
                 for (int i = next.getAndIncrement(); i < results.length; i = next.getAndIncrement()) {
                     Query query = queries.get(i);
                     results[i] = new Comparison(query, query.run(ours), query.run(theirs));
@@ -82,6 +94,11 @@ final class Twins implements AutoCloseable {
         return List.of(results);
     }
 
+    /** The reply over HTTP, which has the query's statistics. */
+    String overHttp(Query query) {
+        return cluster.rest(0).sql(query.sql()).body();
+    }
+
     /** A connection's cuts only advance, so after one read of the latest its ordinary reads hold every loaded row. */
     private void awaitLoadedRows(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
@@ -90,6 +107,12 @@ final class Twins implements AutoCloseable {
                     .map(table -> "SELECT count(*) FROM " + table.name())
                     .collect(Collectors.joining(" UNION ALL ")));
             statement.execute("SET cutline.freshness = refresh");
+        }
+    }
+
+    private static void sendKeys(Connection connection, String travel) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET cutline.key_travel = " + travel);
         }
     }
 

@@ -1,0 +1,28 @@
+package io.cutline.acceptance.sql;
+
+import java.util.Map;
+
+/** Settings that make small tables take the paths of large ones. No answer may depend on them. */
+enum Strain {
+    NONE,
+    /** Nearly every table, aggregation and sort goes to disk. */
+    SPILLING,
+    /** A driving side of two rows is divided among nodes. */
+    DIVIDED,
+    /** Both, with room enough that one query mixes tables in memory and on disk. */
+    MIXED;
+
+    Map<String, String> properties() {
+        return switch (this) {
+            case NONE -> Map.of();
+            case SPILLING -> Map.of("cutline.spill_above", "256");
+            case DIVIDED -> Map.of("cutline.share_rows", "1");
+            case MIXED -> Map.of("cutline.spill_above", "16384", "cutline.share_rows", "8");
+        };
+    }
+
+    /** Under strain, every other client sends all its keys as filters. */
+    String keyTravel(int client) {
+        return this != NONE && client % 2 == 0 ? "filter" : "auto";
+    }
+}
