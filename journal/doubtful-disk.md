@@ -63,7 +63,8 @@ that no leader was ever elected. The other needs a deposed leader that has not n
 promptly. With slower resignations and a fault that aims at it, all five are caught within the first few seeds,
 and the real rule passes 10,000 seeds of that harder mix (`-Dcutline.seeds`).
 
-The model has no membership change and no snapshots. Those are tested only as single stories, on real Ratis.
+The model has no snapshots, which are tested only as single stories on real Ratis. Changes of voters came later, and found
+more ([protocol-review.md](protocol-review.md)).
 
 ## What Ratis did that I did not expect
 These come from reading 3.3.0, except the last.
@@ -78,8 +79,9 @@ These come from reading 3.3.0, except the last.
 
 ## Limits
 - A voter that never returns blocks a roll call. That is promise 7's price, and `forceMembers` is the way out.
-- An old disk from a time when the group had one voter would lead alone. So would a full set of old voters, if copies that
-  were removed were opened again. The owner of the copies must prevent both; the gate cannot see them.
+- An old disk from a time when the group had one voter would lead alone. The owner of the copies must prevent that. It
+  also tells a copy who the members are, so that a set of old voters cannot hold a roll call of their own.
+- While voters change, the claim above holds for one lost disk only.
 - Ratis lets only a member of both halves of a joint configuration stand. So a leader never removes itself, and holds back
   entries from the member being added or removed ([protocol-review.md](protocol-review.md)). If the leader is the only
   member of both halves and loses its disk just then, the group waits for an operator.

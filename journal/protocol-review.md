@@ -4,8 +4,8 @@ The replication, recovery, write, cut and scan protocols were read by someone wh
 a history that loses or doubles a write, gives a wrong answer, lets a stale copy speak, or leaves the cluster stuck.
 Each finding got a test, which was seen to fail before the fix. The failed attacks below are arguments, not runs.
 
-The four worst share a cause. The doubtful-copy simulation has no membership change, and the membership stories had
-no fault in the middle of a change. A model of joint configurations in that simulation is the best next test.
+The four worst share a cause. The doubtful-copy simulation had no membership change, and the membership stories had
+no fault in the middle of a change. It has them now: see "A second look" below.
 
 ## Found and fixed, worst first
 
@@ -32,14 +32,68 @@ Where there was a choice:
 - **7.** The ledger could record the catalog's version, and a new assembler wait for it. That delays cuts in a failover.
   Instead only the pruning waits.
 
+## A loss that nobody declared
+
+We rolled back the disk of an index without replicas, on three real nodes. Health was green, `_count` gave 48 of 60, and
+SQL failed with "behind the cut", because the ledger keeps the higher numbers. Accepting the loss was refused, as every
+group had a leader. Queries came back when new writes had used those numbers again, in the same epoch.
+
+Now a loss can be accepted on any index. And with each answer a leader gives its newest numbers. If they are below what
+the ledger held when it was asked, writes are gone, whatever the clocks did. The ledger then moves that index to the
+start of its next epoch, so the verdict outlasts the assembler, and queries fail with the command to run.
+
+This is a net with holes: it misses a loss that new writes cover before the first answer, and one of writes that no cut
+had held. Health stays green. A false verdict would need an operator, so it matters that the cut simulation, where a
+verdict shows as a stuck index, gave none in 5,000 seeds.
+
+## A second look
+
+### Changes of voters in the simulation
+
+`MovingStory` adds, removes and swaps voters, strikes in the middle of a change or a refill, and loses one disk at a
+time. With the fixes of findings 1, 3 and 4 taken out it fails, and those are now planted bugs. Finding 2 lies in the
+folder's marks, which the story assumes. With every fix in, 13 of its first 300 seeds failed. Some of that was a bug in
+the story, which wrote to a leader that had resigned. The rest, and longer runs, showed these:
+
+| | history | harm | fix |
+| --- | --- | --- | --- |
+| 10 | A disk goes back to when the voters were `a` and `b`. `a` has left since, and is just joining again, nearly empty. | The two hold a roll call of their own, and replace committed entries. | Until it has been trusted, a copy also needs a report from every member that the metadata names. |
+| 11 | Two voters add a third. The leader restarts, goes straight to the new voters, commits with the newcomer, and its disk goes back. | The two old voters hold a roll call without the newcomer. Likewise. | With two members, the nodes that they are moving to must report as well. |
+| 12 | A removal ends in one log only. That copy restarts, and the leaver's disk is lost. | The best copy counted two trusted voters as a quorum, but they still needed three of four. Stuck for good. | Only copies that name the same voters count towards an election. |
+| 13 | The leader ends a change, a batch to the newcomer stops just short of that entry, and the leader's disk is lost. | Finding 3 again: the best log may not stand. One seed in 5,000. | The newcomer trails until an heir has that entry (`Trailing`). |
+
+Three of my own fixes were wrong, and the simulation said so. Members noted only at opening went stale, and a roll call
+then waited for a deleted copy. A newcomer that was not yet a voter blocked a roll call with a better log. And a newcomer
+that trailed a doubtful heir could not commit the marker which that heir needed. 5,000 seeds pass now. None of the four
+has a story on real Ratis, and the model's account of Ratis comes from reading it.
+
+The fix of 10 has a price. If every copy restarts after a dead voter has been removed from the log, but before the
+metadata has recorded that, the group waits for that voter or for an operator, as it would have a moment earlier.
+
+### Scans that gave up too soon
+
+Run for 5,000 seeds, the simulation of scans failed three (2355, 3146 and 3773). A scan gave up just before its copies had
+been out for 3 s, or up to 1.6 s after two of them were back. One ping is out at a time, so a lost one hides a node for a
+second, and old silence still counted against a node that had since answered. Patience is now 4 s, and such silence is
+forgiven. The test is unchanged, and passes 25,000 seeds. No timeout can rule out a copy that returns just before it ends.
+
+The same simulation now catches a planted rewind that is off by one. Its workers are models, so that shows only that the
+number reaches them unchanged and that a missing row is seen. `ShardPropertyTest` and the fault check test the real rewind.
+
+### The engine's new paths
+
+Key filters, spilling, divided joins, projections, packed documents and shared readers were read for wrong answers, leaks
+and hangs, and reading found none. `StrainedTest` forces the first three on the small tables of the comparison with
+PostgreSQL, and checks that they were reached. Its first run found a divided join that failed with an index out of bounds.
+That was gone after 6695ab8, which had landed meanwhile and keeps a share's reports apart from the whole query's; I did
+not trace it. Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
+each setting gave PostgreSQL's answers. Nothing is written during those queries, and no node fails.
+
 ## Open
 
-- **A loss that nobody declared has no way out.** We rolled back the disk of an index without replicas, on three real
-  nodes. Health was green, `_count` gave 48 of 60, and SQL failed with "behind the cut", because the ledger keeps the
-  higher numbers. Accepting the loss was refused, as every group had a leader. Queries came back only when new writes
-  had used those numbers again, in the same epoch. Losing two disks of three while the third lags, or damage in a lone
-  voter's last log file, should end alike. These are beyond the promises, but an operator should be able to start a new
-  epoch on a healthy index.
+- The tests on real Ratis run all at once, since their pool grows when a test waits. At a load of 140 to 230 on 32 cores,
+  23 of 37 timed out without any of the changes above. Some 80 copies were standing in one JVM, many of them inside
+  `Thread.start`: Ratis starts threads for every round of an election. A starved node with very many groups may do the same.
 
 These were not run:
 

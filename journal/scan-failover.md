@@ -55,7 +55,7 @@ coordinator's own ticks, so one that was itself paused blames nobody.
 **No simulated scan may fail.** That was the test's first claim, and seed 21 broke it by piling up faults until all
 three copies of a shard were out for 5.7 s. Failing is right there, so the test was wrong. It keeps its seeds and its
 schedule, and now excuses a failure only if every copy of the named shard was out for the 3 s before it. That version
-found seed 88. It has since passed 3,000 seeds (`-Dseeds=3000`), and fails if a beaten request is left open.
+found seed 88. It has since passed 3,000 seeds (`-Dcutline.seeds=3000`), and fails if a beaten request is left open.
 
 ## On real processes
 
