@@ -270,6 +270,9 @@ final class TestGroup implements AutoCloseable {
         for (Node node : nodes.values()) {
             eventually().until(() -> node.machine.entries().contains(acknowledged.getLast()));
             starts.put(node.self(), node.machine.entries().size() - 6L);
+        }
+        // Only now: a leader that truncated sooner would send a slow copy a snapshot, which leaves it no log at all.
+        for (Node node : nodes.values()) {
             node.machine.commit();
         }
         starts.forEach((name, start) ->
