@@ -63,6 +63,11 @@ fewer than three nodes are up starts with fewer copies, and is yellow.
   to start, and every later `GET` counts too (9214247).
 - A fault that is aimed at any node may hit one that has not got its leaders back from the last. Such a fault shows a stall of
   20 to 50 ms, and proves little.
+- No key set came near the term cap, so batches, shares and spilling never met a fault. `--term-cap 3` with low thresholds
+  reaches them on `small`: `EXPLAIN ANALYZE` showed three shares, 8 to 13 batches in each, and filters, and a three-way join spilled 10 MB.
+- A helper of the Raft tests, `TestGroup.writeAndTruncate`, once threw on a busy machine. It let the leader truncate before a slow
+  copy had caught up, which then got a snapshot and had no log file to look at. Cutting a copy off for 5 s reproduced that. Now
+  all copies catch up before any truncates, and the assertion is the same.
 
 ## Not explained
 

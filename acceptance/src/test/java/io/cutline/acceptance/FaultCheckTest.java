@@ -28,6 +28,13 @@ class FaultCheckTest {
         assertThat(report).containsPattern("\n7 No stale voice +kept");
     }
 
+    @Test
+    void joinsOverTheTermCapStayExactWhileNodesDie() throws Exception {
+        String report = check(
+                "--term-cap 3 -Dcutline.share_rows=10 -Dcutline.spill_above=20000 --faults kill,pause,partition", 0);
+        assertThat(report).containsPattern("\n1 Exact +kept .*joins replayed");
+    }
+
     @ParameterizedTest
     @EnabledIfSystemProperty(named = "cutline.check.planted", matches = "true")
     @CsvSource(

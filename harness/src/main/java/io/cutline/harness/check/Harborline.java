@@ -67,7 +67,7 @@ final class Harborline {
         this.logs = logs;
         this.notebook = notebook;
         data = new Dataset(load.profile, seed);
-        new Loader(router, data).load(2, _ -> {});
+        new Loader(router, data, load.termCap).load(2, _ -> {});
         log = new WriteLog(logs);
         writes = new WriteLoad(router, new WriteMix(data, Share.ALL, new SplittableRandom(seed)), new TimedHistory());
     }

@@ -1,5 +1,6 @@
 package io.cutline.harness.check;
 
+import io.cutline.harness.load.Loader;
 import io.cutline.harness.workload.Profile;
 import picocli.CommandLine.Option;
 
@@ -7,6 +8,12 @@ import picocli.CommandLine.Option;
 final class LoadOptions {
     @Option(names = "--profile", paramLabel = "NAME", description = "The Harborline data: small or standard.")
     Profile profile = Profile.SMALL;
+
+    @Option(
+            names = "--term-cap",
+            paramLabel = "N",
+            description = "Its indices' max_terms_count. A low one makes the joins' keys exceed it.")
+    int termCap = Loader.USUAL_TERM_CAP;
 
     @Option(names = "--write-rate", paramLabel = "N", description = "Harborline writes a second.")
     double writeRate = 2_000;

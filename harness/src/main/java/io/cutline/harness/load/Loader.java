@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 
 /** Creates a profile's indices and fills them. */
 public final class Loader {
+    public static final int USUAL_TERM_CAP = 65_000;
+
     private static final int BULK_SIZE = 5_000;
     private static final int BULKS_PER_NODE = 3;
     private static final int TOO_MANY_REQUESTS = 429;
@@ -31,12 +33,19 @@ public final class Loader {
 
     private final Router router;
     private final Dataset data;
+    private final int termCap;
     private final RestClient rest;
     private final BulkClient bulks;
 
     public Loader(Router router, Dataset data) {
+        this(router, data, USUAL_TERM_CAP);
+    }
+
+    /** @param termCap the indices' {@code max_terms_count} */
+    public Loader(Router router, Dataset data, int termCap) {
         this.router = router;
         this.data = data;
+        this.termCap = termCap;
         rest = router.node(0).rest();
         bulks = new BulkClient(router, PATIENCE);
     }
@@ -82,7 +91,13 @@ public final class Loader {
     private void create(Table table, int replicas) {
         Map<String, Object> properties = new LinkedHashMap<>();
         table.fields().forEach(field -> properties.put(field.name(), Map.of("type", field.type())));
-        var settings = Map.of("number_of_shards", data.profile().shards(table), "number_of_replicas", replicas);
+        var settings = Map.of(
+                "number_of_shards",
+                data.profile().shards(table),
+                "number_of_replicas",
+                replicas,
+                "max_terms_count",
+                termCap);
         rest.put(
                         "/" + table.index(),
                         Json.write(Map.of("settings", settings, "mappings", Map.of("properties", properties))))
