@@ -62,19 +62,19 @@ public final class BenchCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description =
                     "Keeps the data's seed and its writes for later runs (default: bench, beside cluster.json; without one, ./bench-records).")
-    Optional<Path> recordsFolder = Optional.empty();
+    Optional<Path> recordsFolder;
 
     @Option(
             names = "--find-rate",
             paramLabel = "P99_MS",
             description = "Searches, from --join-rate, for the highest rate with this p99.")
-    Optional<Double> p99Limit = Optional.empty();
+    Optional<Double> p99Limit;
 
     @Option(
             names = "--generator-cores",
             paramLabel = "LIST",
             description = "Pins this process with taskset, as in 24-31.")
-    Optional<String> generatorCores = Optional.empty();
+    Optional<String> generatorCores;
 
     @Mixin
     TrafficOptions traffic;

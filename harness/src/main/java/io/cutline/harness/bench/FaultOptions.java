@@ -23,7 +23,7 @@ final class FaultOptions {
     Optional<Outage.Kind> kind = Optional.empty();
 
     @Option(names = "--fault-node", paramLabel = "N", description = "Its number, from 0 (default: drawn at random).")
-    Optional<Integer> node = Optional.empty();
+    Optional<Integer> node;
 
     @Option(names = "--fault-assembler", description = "Aims at the node that assembles cuts instead.")
     boolean atAssembler;
@@ -32,13 +32,13 @@ final class FaultOptions {
             names = "--fault-at",
             paramLabel = "SECOND",
             description = "When (default: after a quarter of the timed part).")
-    Optional<Integer> at = Optional.empty();
+    Optional<Integer> at;
 
     @Option(
             names = "--fault-seconds",
             paramLabel = "SECONDS",
             description = "For how long (default: a third of the timed part).")
-    Optional<Integer> seconds = Optional.empty();
+    Optional<Integer> seconds;
 
     boolean cutsLinks() {
         return kind.equals(Optional.of(Outage.Kind.PARTITION));

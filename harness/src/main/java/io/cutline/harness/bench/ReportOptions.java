@@ -26,7 +26,7 @@ final class ReportOptions {
             paramLabel = "SECONDS",
             description =
                     "Time for replaying answers; 0 checks none (default: as long as all take for small, otherwise 30).")
-    Optional<Integer> checkSeconds = Optional.empty();
+    Optional<Integer> checkSeconds;
 
     @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
     Path json = Path.of("bench.json");

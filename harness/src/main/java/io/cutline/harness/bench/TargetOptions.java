@@ -17,25 +17,25 @@ import picocli.CommandLine.Option;
 /** Which cluster to run against. */
 final class TargetOptions {
     @Option(names = "--nodes", paramLabel = "N", description = "Nodes to start (default: 3 for small, otherwise 6).")
-    Optional<Integer> nodes = Optional.empty();
+    Optional<Integer> nodes;
 
     @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's heap, such as 2g.")
-    Optional<String> heap = Optional.empty();
+    Optional<String> heap;
 
     @Option(
             names = "--dir",
             paramLabel = "DIR",
             description = "The nodes' folder, which is kept (default: a temporary one).")
-    Optional<Path> dir = Optional.empty();
+    Optional<Path> dir;
 
     @Option(
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first of the nodes' ports (default: a free range).")
-    Optional<Integer> basePort = Optional.empty();
+    Optional<Integer> basePort;
 
     @Option(names = "--node-cores", paramLabel = "LIST", description = "Pins the nodes with taskset, as in 0-23.")
-    Optional<String> nodeCores = Optional.empty();
+    Optional<String> nodeCores;
 
     @Option(names = "-D", paramLabel = "NAME=VALUE", description = "A system property for the nodes.")
     Map<String, String> properties = new LinkedHashMap<>();
@@ -44,7 +44,7 @@ final class TargetOptions {
             names = "--cluster",
             paramLabel = "FILE",
             description = "Uses the running cluster of this cluster.json, or of this folder.")
-    Optional<Path> cluster = Optional.empty();
+    Optional<Path> cluster;
 
     @Mixin
     Addresses addresses;

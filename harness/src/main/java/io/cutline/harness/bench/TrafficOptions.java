@@ -27,7 +27,7 @@ final class TrafficOptions {
             names = "--join-rate",
             paramLabel = "N",
             description = "Joins a second; 0 for writes only (default: 300; 0.25 for explosion).")
-    Optional<Double> joinRate = Optional.empty();
+    Optional<Double> joinRate;
 
     @Option(names = "--write-rate", paramLabel = "N", description = "Writes a second; 0 for joins only.")
     double writeRate = 20_000;
@@ -68,7 +68,7 @@ final class TrafficOptions {
             names = "--start-at",
             paramLabel = "INSTANT",
             description = "When the warm-up begins, as in 2030-01-31T12:00:00Z.")
-    Optional<Instant> startAt = Optional.empty();
+    Optional<Instant> startAt;
 
     double joinRate(Profile profile) {
         return joinRate.orElse(profile == Profile.EXPLOSION ? EXPLOSION_JOIN_RATE : JOIN_RATE);

@@ -67,7 +67,7 @@ public final class CheckCommand implements Callable<Integer> {
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first of the nodes' ports (default: a free range).")
-    Optional<Integer> basePort = Optional.empty();
+    Optional<Integer> basePort;
 
     @Option(
             names = "-D",
@@ -80,7 +80,7 @@ public final class CheckCommand implements Callable<Integer> {
             paramLabel = "DIR",
             description =
                     "A new folder for data and logs (default: a temporary one, kept only if a promise is broken).")
-    Optional<Path> dir = Optional.empty();
+    Optional<Path> dir;
 
     @Mixin
     OutsideOptions outside;

@@ -30,7 +30,7 @@ final class OutsideOptions {
             paramLabel = "FILE",
             description =
                     "With --http: lines of 'EPOCH_MILLIS FAULT [NODE]' and 'EPOCH_MILLIS healthy', read when the load ends.")
-    Optional<Path> faultLog = Optional.empty();
+    Optional<Path> faultLog;
 
     List<Node> nodes() {
         return addresses.nodes();

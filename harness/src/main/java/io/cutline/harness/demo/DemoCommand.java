@@ -35,7 +35,7 @@ public final class DemoCommand implements Runnable {
             names = "--base-port",
             paramLabel = "PORT",
             description = "The first of the nodes' ports (default: a free range).")
-    Optional<Integer> basePort = Optional.empty();
+    Optional<Integer> basePort;
 
     @Option(names = "--write-rate", paramLabel = "N", description = "Writes a second.")
     double writeRate = 1_000;
