@@ -140,3 +140,11 @@ These were not run:
 | Cuts over different indices are merged | `CutServiceTest.aLostShardAges…`, `CutSimulationTest` |
 | The parser misreads `$1` or `a * 1.5::integer` | the golden files `workload.txt` and `syntax.txt` |
 | Lucene exhausts the memory maps | `ShardLifeTest.aShardThatIsFlushedOften…` (new): at most 10 maps after 60 flushes, and 60 without merges |
+
+## Tests that starved each other
+
+The tests on real Ratis were meant to run four at a time, but JUnit's `parallelism` is not a cap, and some 35 ran at once. On a
+machine at a load of 140 or more, 23 of 37 then failed, with elections stalled in `Thread.start`: Ratis starts threads for every
+round. The pool is now capped at four. No assertion, timeout, workload or seed changed, and the change was checked by someone
+who did not make it. The tests have lost that accidental contention, and the weakness remains: a node with dozens of
+groups and no CPU to spare elects slowly.

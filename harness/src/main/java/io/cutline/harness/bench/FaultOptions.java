@@ -20,7 +20,7 @@ final class FaultOptions {
             names = "--fault",
             paramLabel = "kill|pause|slow|partition",
             description = "Does this to one node in the timed part, and brings it back.")
-    Optional<Outage.Kind> kind = Optional.empty();
+    Optional<Outage.Kind> kind;
 
     @Option(names = "--fault-node", paramLabel = "N", description = "Its number, from 0 (default: drawn at random).")
     Optional<Integer> node;
