@@ -11,7 +11,7 @@ noticed at once. The tail had three other sources.
 
 1. **A cold cluster is overloaded, and stays so.** For 20 to 40 s after the first join all 24 cores were busy and p99 was in
    seconds. C2 alone used 555 CPU-seconds in a run of two minutes.
-2. **The collector.** Nodes were paused for 8 to 13% of each run, load included, and 30 to 50% of pauses were over 50 ms. Recent
+2. **The collector.** Nodes were paused for 7 to 13% of each run, load included, and 27 to 49% of pauses were over 50 ms. Recent
    writes live for tens of seconds, so they were copied again and again, then promoted, and the old generation filled with
    dead ones before G1 saw any reason to mark.
 3. **A returning node takes clients at once.** The slowest light query, 1 to 3 s, came after the restart.
