@@ -57,3 +57,40 @@ ten seconds. A node that starts asks the seeds for them, runs them for at most 8
 
 On a machine loaded five times over, the 8 s twice passed before the first query was answered. The node then opens cold, as it
 did before.
+
+## Before and after
+
+5c7370e is the commit before these changes, and b1e5c13 has them. They ran alternately, with `--warmup 25 --duration 47 --fault
+kill --fault-at 10 --fault-seconds 12` ([timelines](../results/failover.txt)). The machine's host was busy this time: *held
+back* is the CPU time that it denied the run. Times are in ms. No query failed. Answers were checked in the last run only: 111, all right.
+
+| seed | | held back, s | p99 before | around the kill | around the return | slowest light, return | oldest cut | write stall | saved | cores | pauses, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | old | 55 | 40 | 74 | 71 | 840 | 2,929 | 2,377 | 99.96% | 13.5 | 15.7 |
+| 1 | new | 185 | 41 | **665** | **664** | **1,215** | 2,414 | 1,910 | 99.96% | 14.2 | 7.1 |
+| 2 | old | 234 | 7,188 | 4,653 | 439 | 3,649 | 5,062 | 3,520 | 99.65% | 20.4 | 32.8 |
+| 2 | new | 143 | 80 | 55 | 48 | 89 | 2,496 | 1,975 | 99.91% | 13.3 | 4.4 |
+| 3 | old | 125 | 158 | 123 | 147 | 1,952 | 2,212 | 1,598 | 99.92% | 17.7 | 9.5 |
+| 3 | new | 63 | 35 | 40 | 40 | 101 | 2,816 | 2,195 | 99.92% | 12.1 | 2.7 |
+
+Pauses fell and peak memory stayed under 4 GB in all three pairs. Two new runs meet every target, and the first misses two. In
+it the generator itself was late (p99 11 ms, against 4 and 5) and the nodes got only 12 to 14 of their 24 cores, which points at the
+host, but that is not shown. In every pair the run with more held back was the worse one, so these runs alone do not prove the
+gain in p99. The changes were not measured apart.
+
+Other faults, for 10 s at the assembler, one run each of b1e5c13, answers not checked:
+
+| | p99 before | around the fault | around the return | slowest light | oldest cut | write stall | saved |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| pause | 33 | 45 | 45 | **2,903** | 2,795 | 2,249 | 100% |
+| slow | 33 | 60 | 58 | 181 | 1,500 | 563 | 100% |
+
+## Left open
+
+- **A node that wakes from a 10 s pause fails the queries that it held**, nearly all 89, with "no longer has the cut": they
+  took its last cut, which the shards had dropped. No promise covers them, but starting again at a new cut would save them. The
+  2.9 s query came after the waking too, and was not traced.
+- **A partition was run only on `small`**, on a busy machine, for 8 s. No query failed and no write was lost, but cuts up to 9.3 s old
+  were served, probably by the victim between the healing and its reconnecting. The target is 5 s.
+- Other nodes send scans to a returning node while it is cold, and rely on hedges. Hedge delays and the budget are untuned.
+- Less inlining and the bound on scans were not measured on `explosion` or `slice`.
