@@ -119,6 +119,9 @@ rewound to before any projection was built. We had assumed that it covered them.
 - **The whole join has not been timed on a quiet cluster against the commit before** (4c07f12). Three of our four cluster
   sittings did not end in time at a load of over 100, among them that of the old code. The other (150 joins/s, the first version) had 894
   answers replayed, all right. Scan threads still took roughly 7 to 10 CPU-ms a join there, so we cannot claim the 6.
+- **The gain on a whole cluster is small at 300 joins/s.** On a quiet machine, b1e5c13 had a warm p50 of 10 to 12 ms and a p99 of 33
+  to 42, on 9 to 12 cores, against 12 to 15, 44 to 65 and 9 to 13 for ab337c8. That includes [other changes](tail-latency.md), and is
+  far less than the table of scans suggests. We have not found out why, and have not measured the highest rate.
 - **The key look-up.** A third of a projected scan with 2,000 keys is finding their codes: five cache misses a key, on each node
   asked. Codes that mean the same on every node, or in both indices, would avoid it, and the encoding of the keys too.
 - **`latest` grows with the number of keys.** Its scan of the orders need not, but every matching supplier's name and id still
