@@ -74,3 +74,7 @@ fewer than three nodes are up starts with fewer copies, and is yellow.
 With seed 2, on a machine whose load was three times its cores, `empty-disk` and `old-disk` aged the cuts 5.8 and 7.4 s, and
 the logs show hand-overs timing out. On quiet machines the same faults gave at most 3.2 s, but that was after the first fix.
 We take it for overload, and have not shown it.
+
+In strained runs (seeds 31, 32 and 44), each of the eight faults that silence a node made the slowest join on another node take
+4.9 to 7.1 s. A kill gave 0.6 s at most, and the same faults without strain 0.1 s, but for one `partition` of five nodes (seed 45:
+3.9 s, and cuts aged 4.6 s). Our guess is that a share on a silent node is waited for, where a scan is hedged. Neither was traced.
