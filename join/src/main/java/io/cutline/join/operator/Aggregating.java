@@ -74,7 +74,7 @@ final class Aggregating extends Operator {
 
     private void chargeOrSpill() {
         boolean divisible = context.spill().isPresent() && groups.size() > 1 && level < Partitions.LEVELS;
-        if (!divisible) {
+        if (!divisible || context.isTrifling(groups.sizeInBytes())) {
             memory.set(groups.sizeInBytes());
         } else if (!memory.trySet(2 * groups.sizeInBytes())) {
             // Twice, because the arrays double before they can be charged, and are copied on their way out.

@@ -20,6 +20,11 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
         return new Context(memory.part(), checkpoint, tables, spill);
     }
 
+    /** Whether this much is too little to be worth spilling. */
+    boolean isTrifling(long bytes) {
+        return bytes <= spill.orElseThrow().leastBytes();
+    }
+
     /** Starts the steps, each feeding the next, and gives the first. */
     public Sink open(List<Step> steps, Sink last) {
         Sink sink = last;

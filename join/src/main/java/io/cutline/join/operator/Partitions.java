@@ -19,7 +19,7 @@ final class Partitions implements AutoCloseable {
     private final int level;
     private final Memory memory;
     private final Gathering waiting;
-    private final long mostWaitingBytes;
+    private final Spill spill;
     private final SpillFile file;
     private final List<Run> runs;
 
@@ -27,17 +27,16 @@ final class Partitions implements AutoCloseable {
     Partitions(List<Integer> keys, int level, Context context) {
         this.keys = keys;
         this.level = level;
-        Spill spill = context.spill().orElseThrow();
+        spill = context.spill().orElseThrow();
         memory = context.memory().part();
         waiting = new Gathering(memory);
-        mostWaitingBytes = COUNT * spill.blockBytes() / 2;
         file = spill.newFile();
         runs = Stream.generate(file::newRun).limit(COUNT).toList();
     }
 
     void add(Batch rows) {
         waiting.accept(rows);
-        if (memory.used() > mostWaitingBytes) {
+        if (memory.used() > COUNT * spill.blockBytes() / 2) {
             write();
         }
     }

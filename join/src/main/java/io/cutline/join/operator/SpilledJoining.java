@@ -85,7 +85,7 @@ final class SpilledJoining extends Operator {
                 context.checkpoint().run();
                 Batch rows = tableRows.read(nextBlock);
                 bytes += JoinTable.sizeInBytes(rows);
-                if (!own.memory().trySet(bytes) && !piece.isEmpty()) {
+                if (!context.isTrifling(bytes) && !own.memory().trySet(bytes) && !piece.isEmpty()) {
                     break;
                 }
                 piece.add(rows);

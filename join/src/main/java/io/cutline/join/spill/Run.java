@@ -8,17 +8,17 @@ import java.util.stream.IntStream;
 /** Rows on disk, in the order in which they were added, as numbered blocks that are never empty. */
 public final class Run {
     private final SpillFile file;
-    private final long blockBytes;
+    private final Spill spill;
     private final List<SpillFile.Block> blocks = new ArrayList<>();
     private long rows;
 
-    Run(SpillFile file, long blockBytes) {
+    Run(SpillFile file, Spill spill) {
         this.file = file;
-        this.blockBytes = blockBytes;
+        this.spill = spill;
     }
 
     public void add(Batch batch) {
-        int step = Math.clamp(batch.rows() * blockBytes / (batch.sizeInBytes() + 1), 1, Batch.TARGET_ROWS);
+        int step = Math.clamp(batch.rows() * spill.blockBytes() / (batch.sizeInBytes() + 1), 1, Batch.TARGET_ROWS);
         for (int from = 0; from < batch.rows(); from += step) {
             int[] picked =
                     IntStream.range(from, Math.min(batch.rows(), from + step)).toArray();

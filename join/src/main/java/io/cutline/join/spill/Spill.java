@@ -44,7 +44,15 @@ public final class Spill implements AutoCloseable {
 
     /** How much of a run is in memory at once. It is small, since dozens of runs are written or merged together. */
     public long blockBytes() {
-        return Math.clamp(limits.aboveBytes() / 1024, 512, 256 << 10);
+        return Math.clamp(Math.max(limits.aboveBytes() / 1024, leastBytes() / 32), 512, 256 << 10);
+    }
+
+    /**
+     * What an operator may hold whatever the soft limit says. It grows with what the query has written, since a large query
+     * under a tiny limit would otherwise open a file for every few groups, and read its input again for every few rows.
+     */
+    public long leastBytes() {
+        return Math.min(writtenBytes / 4, 512 << 10);
     }
 
     /** Everything written so far, also to files that have gone. Any thread may ask. */

@@ -26,7 +26,7 @@ public final class SpillFile implements AutoCloseable {
     }
 
     public Run newRun() {
-        return new Run(this, spill.blockBytes());
+        return new Run(this, spill);
     }
 
     Block append(Batch rows) {
