@@ -113,6 +113,12 @@ was helping to fill, and writing its part of EXPLAIN ANALYZE mixed the two up. N
 five-minute timeout. After the fix, and with 200 kB, all 1,000 agreed, but one still took minutes. A stack dump found it in
 the quadratic case above: the query's other tables held its memory, so each piece got only the assured sixteenth.
 
+That case came back the first time that `StrainedTest` ran with its default seed: with 16 kB, one join with a large
+intermediate result ran for the whole five-minute timeout. My first guess was that larger pieces alone would cure it. The time
+then moved to an aggregation that opened a file for every few groups, and to blocks of 512 bytes, each a system call or two.
+Now an operator may hold a quarter of what its query has spilled so far, up to 512 kB, and blocks grow with that. The test is
+unchanged and passes, though that join still takes most of a minute. At the default limits an operator had more room already.
+
 ## Limits
 
 - A join is divided only under an aggregate or a limit. An export holds its whole driving side on the coordinator, or on its disk.

@@ -117,6 +117,18 @@ The export is bound by the one thread that decodes and probes. We tried dividing
 to 180 the median went from 3.9 to 3.4 s, inside the noise, and a result too large for a share's reply is computed twice. We did not keep it.
 Not tried: building the filter on the suppliers' nodes, and letting the 600,000 orders drive, so that the 2,000,000 rows never move.
 
+### A later run, on warm nodes
+
+At 8feec3c, on freshly loaded nodes with 2.5 GB heaps, after 20 to 30 s of warm-up, at 50 queries a second. The machine's load was 42 to 45.
+One run each of 30 s; 137 answers were replayed, 27 of them aggregates, and all were right.
+
+| | aggregate, median and worst | `buyer` p99 | `search` p99 |
+| --- | --- | --- | --- |
+| no writes | 0.57 s, 0.78 s | 165 ms | 194 ms |
+| 20,000 writes a second | 0.74 s, 0.86 s | 227 ms | 205 ms |
+
+So the seconds above were mostly cold nodes or a busier machine. The aggregate meets its target here. The light queries still miss 150 ms.
+
 ## Tests
 
 `KeyExplosionTest` runs every kind of join, from either side, with string, 64-bit and composite keys, hot and repeated keys, both

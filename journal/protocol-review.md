@@ -91,10 +91,6 @@ each setting gave PostgreSQL's answers. Nothing is written during those queries,
 
 ## Open
 
-- The tests on real Ratis run all at once, since their pool grows when a test waits. At a load of 140 to 230 on 32 cores,
-  23 of 37 timed out without any of the changes above. Some 80 copies were standing in one JVM, many of them inside
-  `Thread.start`: Ratis starts threads for every round of an election. A starved node with very many groups may do the same.
-
 These were not run:
 
 - A sole seed that returns with an empty disk, or one from its time alone, while every other node is down, cannot tell.

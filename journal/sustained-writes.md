@@ -82,6 +82,18 @@ about as busy, for half an hour, before these changes ([timeline](../results/wri
 Open files stayed at 467. The disk's growth falls from 27 MB a minute to 2 once tombstones expire. Logs were 57% of it by then, and
 each keeps up to eight spare files, which a quiet group takes long to fill. That is the likely rest, but the run did not reach its end.
 
+## Twenty-six minutes of `standard`
+
+A later run at 6dc78e4, with the default 3 GB heap and the collector's final flags, [went past the tombstones](../results/writes-standard-26-minutes.csv).
+
+| minutes | 0 to 4 | 4 to 9 | 9 to 13 | 13 to 17 | 17 to 22 | 22 to 26 |
+| --- | --- | --- | --- | --- | --- | --- |
+| mean disk, MB | 6,258 | 6,444 | 6,970 | 7,103 | 7,256 | 7,100 |
+
+So the disk levels off once tombstones expire. The largest node stayed under 3.0 GB, open files near 1,180, and no write failed at
+20,115 a second. The machine was shared, at a load of 15 to 100, and the run was slower than the quiet one: 6.5 cores, and a bulk
+p99 of 123 ms. How much of that is the neighbours and how much the new flags is not known.
+
 ## Known limits
 
 - A node's resident memory is its whole heap, about 450 MB more, and the pages of segments that it has mapped. With a 3 GB heap
