@@ -121,7 +121,7 @@ public final class BenchCommand implements Callable<Integer> {
                 "--duration must be positive, and --warmup not negative");
         require(traffic.connections > 0, "--connections must be positive");
         require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
-        require(fault.kind.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
+        require(fault.kinds.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
         require(
                 traffic.share.of() == 1 || (skipLoad && traffic.startAt.isPresent()),
                 "--generator needs --skip-load and --start-at");

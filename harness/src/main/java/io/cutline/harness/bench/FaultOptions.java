@@ -4,6 +4,7 @@ import io.cutline.harness.load.Schedule;
 import io.cutline.harness.local.Links;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.report.Outage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -11,16 +12,17 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
-/** A node's failure and return during the timed part. */
+/** Nodes that fail and return, one after another, during the timed part. */
 final class FaultOptions {
     private static final long SLOW_STOPPED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
     private static final long SLOW_RUNNING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     @Option(
             names = "--fault",
+            split = ",",
             paramLabel = "kill|pause|slow|partition",
-            description = "Does this to one node in the timed part, and brings it back.")
-    Optional<Outage.Kind> kind;
+            description = "Does this to one node in the timed part, and brings it back. Several take turns.")
+    List<Outage.Kind> kinds = List.of();
 
     @Option(names = "--fault-node", paramLabel = "N", description = "Its number, from 0 (default: drawn at random).")
     Optional<Integer> node;
@@ -31,40 +33,43 @@ final class FaultOptions {
     @Option(
             names = "--fault-at",
             paramLabel = "SECOND",
-            description = "When (default: after a quarter of the timed part).")
+            description = "When, in each fault's equal turn of the timed part (default: after a quarter of it).")
     Optional<Integer> at;
 
     @Option(
             names = "--fault-seconds",
             paramLabel = "SECONDS",
-            description = "For how long (default: a third of the timed part).")
+            description = "For how long (default: a third of the turn).")
     Optional<Integer> seconds;
 
     boolean cutsLinks() {
-        return kind.equals(Optional.of(Outage.Kind.PARTITION));
+        return kinds.contains(Outage.Kind.PARTITION);
     }
 
-    /** Blocks until the node is back. Gives no outage if none was asked for. */
+    /** Blocks until the last node is back. */
     List<Outage> inject(Target target, Schedule schedule, RandomGenerator random) {
-        if (kind.isEmpty() || !(target instanceof Target.Own own)) {
-            return List.of();
+        List<Outage> outages = new ArrayList<>();
+        if (target instanceof Target.Own own) {
+            for (Outage.Kind kind : kinds) {
+                long turn = schedule.end() / kinds.size();
+                int drawn = node.orElse(random.nextInt(own.nodes().size()));
+                schedule.sleepUntil(outages.size() * turn + at.map(TimeUnit.SECONDS::toNanos).orElse(turn / 4));
+                int victim = atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
+                long from = schedule.now();
+                long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(turn / 3);
+                Runnable undo = harm(kind, own, victim, schedule, until);
+                schedule.sleepUntil(until);
+                outages.add(new Outage(kind, victim, from, schedule.now()));
+                undo.run();
+            }
         }
-        int drawn = node.orElse(random.nextInt(own.nodes().size()));
-        schedule.sleepUntil(at.map(TimeUnit.SECONDS::toNanos).orElse(schedule.end() / 4));
-        int victim = atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
-        long from = schedule.now();
-        long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(schedule.end() / 3);
-        Runnable undo = harm(own, victim, schedule, until);
-        schedule.sleepUntil(until);
-        long back = schedule.now();
-        undo.run();
-        return List.of(new Outage(kind.get(), victim, from, back));
+        return outages;
     }
 
     /** Gives the way to undo it. */
-    private Runnable harm(Target.Own target, int victim, Schedule schedule, long until) {
+    private static Runnable harm(Outage.Kind kind, Target.Own target, int victim, Schedule schedule, long until) {
         LocalCluster cluster = target.cluster();
-        return switch (kind.orElseThrow()) {
+        return switch (kind) {
             case KILL -> {
                 cluster.kill(victim);
                 yield () -> cluster.startNode(victim);

@@ -6,6 +6,7 @@ import io.cutline.harness.history.Verdict;
 import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Report;
 import io.cutline.harness.report.ReportPrinter;
+import io.cutline.harness.report.SampleFile;
 import io.cutline.harness.workload.Profile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,10 +32,16 @@ final class ReportOptions {
     @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
     Path json = Path.of("bench.json");
 
+    @Option(names = "--samples", paramLabel = "FILE", description = "Lists every request there, as CSV.")
+    Optional<Path> samples;
+
     /** Checks the answers, writes and prints the report, and gives the exit code. */
     int conclude(Recording run, List<Answer> answers, Records records) throws IOException, SQLException {
         Report report = Report.of(run, check(run, answers, records));
         report.write(json);
+        if (samples.isPresent()) {
+            SampleFile.write(run, samples.get());
+        }
         new ReportPrinter(System.out).print(report);
         return report.verdict().wrong().isEmpty() ? 0 : VOID;
     }

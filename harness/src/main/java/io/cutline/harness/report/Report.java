@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * The result of a benchmark, in the shape of its JSON file.
  *
- * @param aroundFault the time before a fault, and the 30 seconds around it and around the node's return
+ * @param aroundFault the time before the first fault, and the 30 seconds around each fault and each return
  * @param errors the commonest reasons for failed requests, warm-up included, and how often each came
  */
 public record Report(
@@ -85,9 +85,10 @@ public record Report(
             double from = outage.from() / 1e9;
             double back = outage.back() / 1e9;
             // Queries planned in the last second before the fault may still be running when it comes.
-            windows.put("healthy", Window.of(run, 0, from - 1));
-            windows.put("fault", Window.of(run, from - LEAD_SECONDS, from + TRAIL_SECONDS));
-            windows.put("return", Window.of(run, back - LEAD_SECONDS, back + TRAIL_SECONDS));
+            windows.computeIfAbsent("healthy", _ -> Window.of(run, 0, from - 1));
+            String which = run.outages().size() == 1 ? "" : " " + (run.outages().indexOf(outage) + 1);
+            windows.put("fault" + which, Window.of(run, from - LEAD_SECONDS, from + TRAIL_SECONDS));
+            windows.put("return" + which, Window.of(run, back - LEAD_SECONDS, back + TRAIL_SECONDS));
         }
         return windows;
     }
