@@ -53,8 +53,10 @@ final class FaultOptions {
             for (Outage.Kind kind : kinds) {
                 long turn = schedule.end() / kinds.size();
                 int drawn = node.orElse(random.nextInt(own.nodes().size()));
-                schedule.sleepUntil(outages.size() * turn + at.map(TimeUnit.SECONDS::toNanos).orElse(turn / 4));
-                int victim = atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
+                schedule.sleepUntil(outages.size() * turn
+                        + at.map(TimeUnit.SECONDS::toNanos).orElse(turn / 4));
+                int victim =
+                        atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
                 long from = schedule.now();
                 long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(turn / 3);
                 Runnable undo = harm(kind, own, victim, schedule, until);

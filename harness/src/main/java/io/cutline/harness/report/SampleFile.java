@@ -30,6 +30,12 @@ public final class SampleFile {
         };
         double tookMillis = (timing.done() - timing.planned()) / 1e6;
         return String.format(
-                Locale.ROOT, "%.1f,%d,%.1f,%b,%s", timing.planned() / 1e6, timing.node(), tookMillis, sample.ok(), rest);
+                Locale.ROOT,
+                "%.1f,%d,%.1f,%b,%s",
+                timing.planned() / 1e6,
+                timing.node(),
+                tookMillis,
+                sample.ok(),
+                rest);
     }
 }
