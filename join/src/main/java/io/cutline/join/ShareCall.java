@@ -3,65 +3,79 @@ package io.cutline.join;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
-import io.cutline.core.rpc.Rpc;
-import io.cutline.join.worker.WorkerCalls;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Has a share run by the first of some nodes that stays alive. */
+/** Has a share run by the first of some nodes. The next is asked too as soon as that one is lost or falls silent. */
 final class ShareCall implements AutoCloseable {
     /** A share may queue and run for as long as its query may, so it is pings that find a dead node. */
     private static final Duration TIMEOUT = Duration.ofDays(1);
 
-    private static final Duration PING_PAUSE = Duration.ofMillis(200);
-    private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration WATCH_PAUSE = Duration.ofMillis(50);
+    /** Longer than for a scan, since a share is much work to do twice, and nodes that run one collect much garbage. */
+    private static final Duration HEDGE_AFTER = Duration.ofMillis(400);
+
+    private static final Duration LOST_AFTER = Duration.ofSeconds(2);
 
     /** Empty if every node was lost. */
     final CompletableFuture<Optional<Share.Reply>> result = new CompletableFuture<>();
 
-    private final JoinService.Host host;
+    private final Coordinator coordinator;
     private final Share share;
     private final List<String> nodes;
+    private final AtomicInteger asked = new AtomicInteger();
     private final AtomicInteger lost = new AtomicInteger();
 
-    ShareCall(JoinService.Host host, Share share, List<String> nodes) {
-        this.host = host;
+    ShareCall(Coordinator coordinator, Share share, List<String> nodes) {
+        this.coordinator = coordinator;
         this.share = share;
         this.nodes = nodes;
     }
 
     void start() {
-        String node = nodes.get(lost.get());
-        CompletableFuture<Share.Reply> call = host.transport().call(node, Share.RUN, share, TIMEOUT);
-        result.whenComplete((_, _) -> call.cancel(false));
-        call.whenComplete(this::settle);
-        watch(node, call);
+        ask(0);
     }
 
-    private void watch(String node, CompletableFuture<?> call) {
-        if (!call.isDone()) {
-            host.transport()
-                    .call(node, WorkerCalls.PING, Rpc.Empty.INSTANCE, PING_TIMEOUT)
-                    .whenComplete((_, error) -> {
-                        if (error == null) {
-                            host.scheduler().schedule(PING_PAUSE, () -> watch(node, call));
-                        } else {
-                            call.cancel(false);
-                        }
-                    });
+    /** Does nothing if the node at that position has been asked already, or there is none. */
+    private void ask(int position) {
+        if (position < nodes.size() && !result.isDone() && asked.compareAndSet(position, position + 1)) {
+            CompletableFuture<Share.Reply> call =
+                    coordinator.host().transport().call(nodes.get(position), Share.RUN, share, TIMEOUT);
+            result.whenComplete((_, _) -> call.cancel(false));
+            call.whenComplete((reply, error) -> settle(position, reply, error));
+            watch(position, call, Duration.ZERO);
         }
     }
 
-    private void settle(Share.Reply reply, Throwable error) {
+    /** @param watched adds up planned pauses, so that an old silence does not end a call that has only just begun */
+    private void watch(int position, CompletableFuture<?> call, Duration watched) {
+        if (call.isDone()) {
+            return;
+        }
+        Duration silence = coordinator.dispatcher().silenceOf(nodes.get(position));
+        if (silence.compareTo(HEDGE_AFTER) > 0) {
+            ask(position + 1);
+        }
+        if (silence.compareTo(LOST_AFTER) > 0 && watched.compareTo(HEDGE_AFTER) > 0) {
+            call.cancel(false);
+        } else {
+            coordinator
+                    .host()
+                    .scheduler()
+                    .schedule(WATCH_PAUSE, () -> watch(position, call, watched.plus(WATCH_PAUSE)));
+        }
+    }
+
+    private void settle(int position, Share.Reply reply, Throwable error) {
         if (error == null) {
             result.complete(Optional.of(reply));
         } else if (!blamesNode(CutlineException.of(error))) {
             result.completeExceptionally(error);
         } else if (!result.isDone() && lost.incrementAndGet() < nodes.size()) {
-            start();
+            ask(position + 1);
         } else {
             result.complete(Optional.empty());
         }
@@ -78,7 +92,7 @@ final class ShareCall implements AutoCloseable {
 
     /** The nodes that were asked, in order. */
     List<String> asked() {
-        return nodes.subList(0, Math.min(nodes.size(), lost.get() + 1));
+        return nodes.subList(0, asked.get());
     }
 
     int lost() {

@@ -114,7 +114,7 @@ final class Shares {
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
             calls.add(new ShareCall(
-                    coordinator.host(), new Share(query, division.share(range), mostBytes), List.of(node, standIn)));
+                    coordinator, new Share(query, division.share(range), mostBytes), List.of(node, standIn)));
         }
         return calls;
     }

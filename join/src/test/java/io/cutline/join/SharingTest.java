@@ -122,6 +122,13 @@ class SharingTest {
     }
 
     @Test
+    void aShareOnASilentNodeIsRunElsewhereToo() throws IOException {
+        start(64 << 20);
+        cluster.network.silence("n1");
+        assertThat(sharesOf(JOIN, 18_000)).contains("Share 2 of 3 of stage 1, on n1, then n2:");
+    }
+
+    @Test
     void theCoordinatorRunsAShareThatNoOtherNodeAnswers() throws IOException {
         start(64 << 20);
         cluster.network.loseReplies((_, reply) -> reply instanceof Share.Reply);

@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 final class TestNetwork {
     private final Map<String, Map<String, Transport.Handler<?, ?>>> handlers = new ConcurrentHashMap<>();
     private final Set<String> dead = ConcurrentHashMap.newKeySet();
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
     private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
     private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
 
@@ -26,6 +27,11 @@ final class TestNetwork {
 
     void kill(String node) {
         dead.add(node);
+    }
+
+    /** Calls to it neither end nor time out. */
+    void silence(String node) {
+        silent.add(node);
     }
 
     /** The test is asked about each reply, with the node that made it. A lost one breaks the connection. */
@@ -43,6 +49,9 @@ final class TestNetwork {
 
             @Override
             public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+                if (silent.contains(node)) {
+                    return new CompletableFuture<>();
+                }
                 return dead.contains(node) || dead.contains(self)
                         ? CompletableFuture.failedFuture(new NoReply(node, "connection refused"))
                         : deliver(self, node, rpc, request);

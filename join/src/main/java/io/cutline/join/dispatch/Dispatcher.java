@@ -7,6 +7,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -44,6 +45,13 @@ public final class Dispatcher {
     /** @param memory is charged for the pages that have arrived and are not yet taken */
     public FanOut open(Job job, Memory memory) {
         return new FanOut(this, job, pace(job.shape()), memory);
+    }
+
+    /** Pings a node, and says for how long it has been leaving pings unanswered. */
+    public Duration silenceOf(String node) {
+        Peers.Peer peer = peers.get(node);
+        peer.ping();
+        return Duration.ofNanos(peer.unansweredNanos());
     }
 
     private synchronized Pace pace(int shape) {

@@ -6,6 +6,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.join.worker.WorkerCalls;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** What this node has seen of the workers: how long each keeps a request waiting, and which may be unwell. Thread-safe. */
@@ -38,6 +39,9 @@ final class Peers {
         private long measuredNanos = clock.nanoTime();
         private long heardNanos = measuredNanos;
         private long pingedNanos = measuredNanos - PING_PAUSE_NANOS;
+        /** When the oldest ping was sent that no word has followed. */
+        private OptionalLong askedNanos = OptionalLong.empty();
+
         private boolean pinging;
         private int pingsOwed;
 
@@ -61,6 +65,7 @@ final class Peers {
 
         synchronized void heard() {
             heardNanos = clock.nanoTime();
+            askedNanos = OptionalLong.empty();
         }
 
         synchronized void failed() {
@@ -74,6 +79,11 @@ final class Peers {
 
         synchronized long silentNanos() {
             return clock.nanoTime() - heardNanos;
+        }
+
+        /** For how long the node has said nothing, though it was asked to. */
+        synchronized long unansweredNanos() {
+            return askedNanos.isEmpty() ? 0 : clock.nanoTime() - askedNanos.getAsLong();
         }
 
         private double fadedDelayNanos() {
@@ -100,6 +110,7 @@ final class Peers {
                 }
                 pinging = true;
                 pingedNanos = clock.nanoTime();
+                askedNanos = OptionalLong.of(askedNanos.orElse(pingedNanos));
             }
             transport
                     .call(node, WorkerCalls.PING, Rpc.Empty.INSTANCE, PING_TIMEOUT)
