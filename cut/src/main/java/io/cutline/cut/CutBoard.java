@@ -29,6 +29,10 @@ final class CutBoard implements Cuts {
     private static final Duration LOST_AFTER = Duration.ofSeconds(6);
 
     private static final Duration MAX_WAIT_FOR_LOST = Duration.ofSeconds(1);
+    /** Cuts stop for less than this in a failover, so a node whose newest is older has been paused or cut off. */
+    private static final Duration OUT_OF_TOUCH_AFTER = Duration.ofMillis(4500);
+    /** Time to connect again, and for one round of the assembler. */
+    private static final Duration MAX_WAIT_FOR_FRESHER = Duration.ofSeconds(2);
     /** No history is kept for an older cut that nobody holds, whatever staleness a query would accept. */
     private static final Duration MAX_AGE = Duration.ofMinutes(10);
 
@@ -64,7 +68,19 @@ final class CutBoard implements Cuts {
                 .filter(_ -> withLostWrites(wanted).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
                 .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
-                .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0);
+                .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0)
+                .filter(_ -> !expectsFresher(waiter));
+    }
+
+    /**
+     * Other nodes may have dropped the last cut that this one heard of, and the next is likely on its way. That is not so
+     * if the assembler says that it has none to give.
+     */
+    private boolean expectsFresher(Waiter waiter) {
+        long now = scheduler.nanoTime();
+        return now - waiter.sinceNanos() < MAX_WAIT_FOR_FRESHER.toNanos()
+                && cuts.lastEntry().getValue().ageAt(now).compareTo(OUT_OF_TOUCH_AFTER) > 0
+                && !hasLostGroup(waiter.wanted(), OUT_OF_TOUCH_AFTER.dividedBy(2));
     }
 
     synchronized Optional<DatedCut> newestCovering(List<IndexInfo> indices) {
@@ -128,10 +144,13 @@ final class CutBoard implements Cuts {
     }
 
     private Duration patienceFor(Wanted wanted) {
-        boolean lost = wanted.indices().stream()
+        return hasLostGroup(wanted, LOST_AFTER) ? MAX_WAIT_FOR_LOST : MAX_WAIT;
+    }
+
+    private boolean hasLostGroup(Wanted wanted, Duration silence) {
+        return wanted.indices().stream()
                 .flatMap(index -> index.groups().stream())
-                .anyMatch(group -> silentGroupMillis.getOrDefault(group.id(), 0L) > LOST_AFTER.toMillis());
-        return lost ? MAX_WAIT_FOR_LOST : MAX_WAIT;
+                .anyMatch(group -> silentGroupMillis.getOrDefault(group.id(), 0L) > silence.toMillis());
     }
 
     private CutlineException refusal(Wanted wanted, long now) {

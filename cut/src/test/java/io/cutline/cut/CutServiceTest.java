@@ -63,6 +63,19 @@ class CutServiceTest {
     }
 
     @Test
+    void aNodeThatWasCutOffWaitsBrieflyForAFreshCut() {
+        world.sim.network().block("n0", "n1");
+        world.sim.run(Duration.ofSeconds(3));
+        assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).ageMillis()).isGreaterThan(3000);
+        world.sim.run(Duration.ofSeconds(3));
+        assertThat(acquire(world.wanted(false, "a"), Duration.ofMillis(2100)).ageMillis())
+                .isGreaterThan(8000);
+        world.sim.network().heal();
+        assertThat(acquire(world.wanted(false, "a"), Duration.ofSeconds(1)).ageMillis())
+                .isLessThan(1000);
+    }
+
+    @Test
     void aQuickElectionLeavesNoIndexOutOfAnyCut() {
         world.node("n4").crash();
         world.sim.after(

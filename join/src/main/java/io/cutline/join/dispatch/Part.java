@@ -20,6 +20,9 @@ final class Part {
     /** A follower may not learn that a write is committed until a new leader is elected. */
     private static final long LONG_PATIENCE_NANOS = Duration.ofSeconds(15).toNanos();
 
+    /** A copy that has dropped a cut never gets it back, so there is nothing to wait for. */
+    private static final long EXPIRED_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
+
     /** Failures that are further apart than this say nothing of the time between them. */
     private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -110,6 +113,9 @@ final class Part {
                 .orElseThrow();
         long to =
                 all.stream().mapToLong(each -> each.toNanos() - nowNanos).min().orElseThrow();
+        if (all.stream().allMatch(each -> each.code() == ErrorCode.CUT_UNAVAILABLE)) {
+            return to - from >= EXPIRED_PATIENCE_NANOS;
+        }
         return to - from >= (all.stream().anyMatch(Setback::passing) ? LONG_PATIENCE_NANOS : PATIENCE_NANOS);
     }
 
@@ -120,7 +126,9 @@ final class Part {
         String reasons = setbacks.entrySet().stream()
                 .map(entry -> entry.getKey() + ": " + entry.getValue().why())
                 .collect(Collectors.joining("; "));
-        return (codes.size() == 1 ? codes.getFirst() : ErrorCode.UNAVAILABLE)
+        // A newer cut may do where one copy has dropped this one, whatever ails the others.
+        ErrorCode mixed = codes.contains(ErrorCode.CUT_UNAVAILABLE) ? ErrorCode.CUT_UNAVAILABLE : ErrorCode.UNAVAILABLE;
+        return (codes.size() == 1 ? codes.getFirst() : mixed)
                 .error("no copy can serve shard ", shards, " of index ", index, " (", reasons, ")");
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.join.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.core.PlantedBug;
 import io.cutline.join.worker.ScanReply;
 import io.cutline.simulation.Seeds;
@@ -193,6 +194,16 @@ class FanOutTest {
         scans.serviceTime = Duration.ofSeconds(100);
         scans.load(1, BETWEEN_SCANS);
         exact(scans, "long");
+    }
+
+    @Test
+    void aCutThatEveryCopyHasDroppedFailsTheScanAtOnce() {
+        SimulatedScans scans = new SimulatedScans(8);
+        SimulatedScans.WORKERS.forEach(node -> scans.refusing.put(node, ScanReply.Reason.EXPIRED));
+        scans.load(1, BETWEEN_SCANS);
+        SimulatedScans.Result result = scans.finish().getFirst();
+        assertThat(result.failure().orElseThrow().code()).isEqualTo(ErrorCode.CUT_UNAVAILABLE);
+        assertThat(result.took()).isLessThan(Duration.ofMillis(100));
     }
 
     @Test

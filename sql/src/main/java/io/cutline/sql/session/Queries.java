@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.join.Engine;
@@ -52,29 +53,51 @@ final class Queries implements QueryResult.Owner {
     Result start(PreparedQuery query, List<Object> values, Watch watch) {
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
-        QueryResult result;
-        try {
-            Engine.Query run = bind(query.planned(), values, snapshot);
-            snapshot.report().ifPresent(settings::noteCut);
-            if (compiled.mode() == Statement.Mode.EXPLAIN) {
-                List<String> lines = host.engine().explain(run);
-                snapshot.close();
+        if (compiled.mode() == Statement.Mode.EXPLAIN) {
+            try (snapshot) {
+                List<String> lines = host.engine().explain(bind(query.planned(), values, snapshot));
                 watch.close();
                 return TextResult.of("EXPLAIN", query.columns(), List.of(lines), snapshot.report());
             }
-            if (!compiled.indices().isEmpty()) {
+        }
+        QueryResult result = new QueryResult(
+                run(query, values, snapshot),
+                () -> runAtNewerCut(query, values, watch, compiled.columns()),
+                compiled.columns(),
+                watch,
+                this);
+        open.add(result);
+        return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
+    }
+
+    private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
+        try {
+            Engine.Query bound = bind(query.planned(), values, snapshot);
+            if (snapshot.report().isPresent()) {
                 // Literals that were lifted are still in the tokens, and a query that has any has no other values.
                 host.recent()
                         .note(new RecentQueries.Sample(
-                                query.tokens(), run.params().subList(0, values.size())));
+                                query.tokens(), bound.params().subList(0, values.size())));
             }
-            result = new QueryResult(host.engine().start(run), compiled.columns(), snapshot, watch, this);
+            return new QueryResult.Run(host.engine().start(bound), snapshot);
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;
         }
-        open.add(result);
-        return compiled.mode() == Statement.Mode.RUN ? result : analyzed(result);
+    }
+
+    /** Empty if the transaction is tied to its cut, or if the columns are no longer those that the client was told. */
+    private Optional<QueryResult.Run> runAtNewerCut(
+            PreparedQuery query, List<Object> values, Watch watch, List<Column> columns) {
+        if (!transaction.passOverCut()) {
+            return Optional.empty();
+        }
+        Snapshot snapshot = snapshot(query, watch);
+        if (!query.planned().compiled().columns().equals(columns)) {
+            snapshot.close();
+            return Optional.empty();
+        }
+        return Optional.of(run(query, values, snapshot));
     }
 
     private static Result analyzed(QueryResult result) {
@@ -132,6 +155,7 @@ final class Queries implements QueryResult.Owner {
         boolean cache = settings.get(Setting.CACHE).equals("on");
         var keyTravel =
                 Engine.KeyTravel.valueOf(settings.get(Setting.KEY_TRAVEL).toUpperCase(Locale.ROOT));
+        snapshot.report().ifPresent(settings::noteCut);
         return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, keyTravel);
     }
 

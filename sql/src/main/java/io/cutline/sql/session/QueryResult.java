@@ -9,6 +9,7 @@ import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** A query that the engine is running. It lets go of its cut as soon as the rows end or fail. */
 final class QueryResult implements Result {
@@ -21,21 +22,34 @@ final class QueryResult implements Result {
         void closed(QueryResult result);
     }
 
-    private final Execution execution;
+    /** The query at one cut. */
+    record Run(Execution execution, Snapshot snapshot) implements AutoCloseable {
+        @Override
+        public void close() {
+            try (snapshot) {
+                execution.close();
+            }
+        }
+    }
+
+    private static final Supplier<Optional<Run>> NO_RERUN = Optional::empty;
+
     private final List<Column> columns;
-    private final Snapshot snapshot;
     private final Watch watch;
     private final Owner owner;
+    private Run run;
+    private Supplier<Optional<Run>> rerun;
     private boolean closed;
     private boolean complete;
 
-    QueryResult(Execution execution, List<Column> columns, Snapshot snapshot, Watch watch, Owner owner) {
-        this.execution = execution;
+    /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
+    QueryResult(Run run, Supplier<Optional<Run>> rerun, List<Column> columns, Watch watch, Owner owner) {
+        this.run = run;
+        this.rerun = rerun;
         this.columns = columns;
-        this.snapshot = snapshot;
         this.watch = watch;
         this.owner = owner;
-        watch.onCancel(execution::cancel);
+        watch.onCancel(run.execution()::cancel);
     }
 
     @Override
@@ -71,9 +85,27 @@ final class QueryResult implements Result {
         Optional<Batch> next;
         do {
             watch.check();
-            next = execution.next();
+            next = nextBatch();
         } while (next.isPresent() && next.get().rows() == 0);
+        rerun = NO_RERUN;
         return next;
+    }
+
+    /** The shards may have dropped the cut while this node was paused or cut off, and so could not lease it. */
+    private Optional<Batch> nextBatch() {
+        try {
+            return run.execution().next();
+        } catch (CutlineException e) {
+            if (e.code() != ErrorCode.CUT_UNAVAILABLE) {
+                throw e;
+            }
+            Run failed = run;
+            run = rerun.get().orElseThrow(() -> e);
+            rerun = NO_RERUN;
+            failed.close();
+            watch.onCancel(run.execution()::cancel);
+            return run.execution().next();
+        }
     }
 
     /** Runs the query to its end, for the lines of EXPLAIN ANALYZE. */
@@ -81,7 +113,7 @@ final class QueryResult implements Result {
         while (nextRows().isPresent()) {
             // The rows are not wanted.
         }
-        return execution.analysis();
+        return run.execution().analysis();
     }
 
     @Override
@@ -91,20 +123,19 @@ final class QueryResult implements Result {
 
     @Override
     public Optional<CutReport> cut() {
-        return snapshot.report();
+        return run.snapshot().report();
     }
 
     @Override
     public Execution.Stats stats() {
-        return execution.stats();
+        return run.execution().stats();
     }
 
     @Override
     public void close() {
         if (!closed) {
             closed = true;
-            try (snapshot;
-                    execution;
+            try (Run _ = run;
                     watch) {
                 owner.closed(this);
             }

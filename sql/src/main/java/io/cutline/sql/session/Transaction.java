@@ -105,6 +105,14 @@ final class Transaction {
         return held.read(wanted);
     }
 
+    /** Makes the next cut newer than any so far. False if the transaction holds its own. */
+    boolean passOverCut() {
+        if (held == null) {
+            newestCut++;
+        }
+        return held == null;
+    }
+
     private void dropCut() {
         if (held != null) {
             held.close();

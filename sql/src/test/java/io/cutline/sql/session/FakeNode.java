@@ -5,9 +5,12 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
@@ -45,6 +48,10 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     boolean cutsStall;
     boolean rowsStall;
     boolean catalogLags;
+    /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
+    long lastDroppedCut;
+
+    int rowsBeforeDrop;
     Runnable whileAcquiring = () -> {};
 
     private final Map<Runnable, Duration> timers = new ConcurrentHashMap<>();
@@ -155,8 +162,16 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
         CompletableFuture<Optional<Batch>> rows =
                 rowsStall ? new CompletableFuture<>() : CompletableFuture.completedFuture(Optional.empty());
         return new Execution() {
+            private int given;
+
             @Override
             public Optional<Batch> next() {
+                if (query.cut().id() > 0 && query.cut().id() <= lastDroppedCut) {
+                    if (given++ < rowsBeforeDrop) {
+                        return Optional.of(new Batch(1, List.of(Vector.of(Type.BIGINT, List.of(1L)))));
+                    }
+                    throw ErrorCode.CUT_UNAVAILABLE.error("no longer has the cut");
+                }
                 if (!rows.isDone()) {
                     waits.add("rows");
                 }

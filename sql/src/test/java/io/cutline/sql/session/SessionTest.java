@@ -95,6 +95,29 @@ class SessionTest {
     }
 
     @Test
+    void aQueryWhoseCutWasDroppedStartsOnceMoreAtANewerOne() {
+        node.lastDroppedCut = 101;
+        assertThat(run(QUERY + "; SHOW cutline.last_cut").getLast()).asString().contains("\"id\":\"102\"");
+        assertThat(node.wanted).extracting(Cuts.Wanted::leastId).containsExactly(0L, 102L);
+        node.lastDroppedCut = 104;
+        fails(QUERY, ErrorCode.CUT_UNAVAILABLE);
+    }
+
+    @Test
+    void aQueryKeepsItsCutOnceItHasGivenARowAndInRepeatableRead() {
+        node.lastDroppedCut = 101;
+        node.rowsBeforeDrop = 1;
+        try (Result result = session.run(QUERY).next()) {
+            assertThat(result.next()).isPresent();
+            assertThatExceptionOfType(CutlineException.class).isThrownBy(result::next);
+        }
+        node.lastDroppedCut = 102;
+        node.rowsBeforeDrop = 0;
+        fails("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY, ErrorCode.CUT_UNAVAILABLE);
+        assertThat(node.queries).hasSize(2);
+    }
+
+    @Test
     void repeatableReadHoldsOneCutAndOneTime() {
         run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY);
         node.now = node.now.plusSeconds(1);
