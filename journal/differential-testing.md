@@ -24,7 +24,7 @@ These were reasoned, not measured against each other.
 | random call | `99999999.5 ^ 0.5` had one digit too many. PostgreSQL takes the scale from a logarithm rounded to eight digits, which here rounds up to a power of ten. Ours was more exact, and so different. | Round the estimate alike. |
 | random call | `NULL LIKE 'a' ESCAPE 'too long'` was folded to NULL, where PostgreSQL raises the error. | A failing constant now stops that folding. |
 | random call | `interval '1 day' * -2147483648` overflowed: the range check used an absolute value. | Fixed. |
-| random join | A statement of 29 `SELECT`s with nested correlated subqueries needed more than 5,000 operators. It was 1 of 27,000. | **Not fixed.** It is a documented limit, and the test excuses `54001` above 15 `SELECT`s. |
+| random join | A statement of 29 `SELECT`s with nested correlated subqueries needed more than 5,000 operators. It was 1 of 27,000. | At first it was documented as a limit, and the test excused it. Now [large subtrees run once](planner.md#copies-that-multiplied), and the limit and the excuse are gone. |
 
 Three differences were PostgreSQL's own, and the tests now leave them out: it takes `NULL - 'a'::text` for an operation on JSON; it refuses a full join whose only key folds to a constant (2 of 27,000 joins); and it fails on an overflowing constant in a dead `CASE` branch (1 of 76,228 in sqllogictest).
 

@@ -72,6 +72,20 @@ refused for needing more than 5,000 operators: copies multiply, since each level
 another. The five that we read were each over 1,000 characters long. Sharing those copies too would lift the limit, at the price of
 pushdown into them.
 
+### Copies that multiplied
+
+That limit broke our promise that subqueries are never an error, and twelve nested `NOT IN`s would need 3^12 copies. Two
+things multiplied, and both now work on the graph and not on the tree that it stands for:
+
+- `Domain` rewrote a subtree for each use. It now rewrites it once, and a further use only renames the tag.
+- A subtree that is used twice is copied only if it has at most 40 operators (`plan/Sharing`). A larger one is planned by
+  itself and run once. A plan names it by number (`Plan.With`, `Plan.Shared`), since a plan that held it inline would grow
+  again when it is trimmed, estimated or sent to another node.
+
+No filter or key enters a shared subtree, and it keeps all its columns. The 40 was not tuned: it is meant to be more than
+an everyday subquery has. The limits on operators and on subqueries are gone. `DeepSubqueriesTest` nests five kinds of
+subquery twelve deep, every level correlated with the outermost row.
+
 ### Still unlike PostgreSQL
 
 - An expression may be evaluated on a row that PostgreSQL would have skipped, and fail there. Divisions, casts from text

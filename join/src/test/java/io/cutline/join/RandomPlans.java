@@ -66,12 +66,21 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
             case 3, 4, 5 -> aggregate(input);
             case 6, 7 -> new Plan.Sort(input, totalOrder(input), count(3), count(12));
             case 8 -> new Plan.GroupLimit(input, someColumns(input, 0, 2), totalOrder(input), count(2), count(3));
-            case 9 -> union(random.nextBoolean() ? input : new Plan.Shared(random.nextInt(), input));
+            case 9 -> union(input);
             default ->
                 random.nextBoolean()
                         ? join(input, plan(random.nextInt(depth)))
                         : join(plan(random.nextInt(depth)), input);
         };
+    }
+
+    /** Sometimes joins a plan to rows that it reads twice. */
+    Plan whole(int depth) {
+        if (random.nextInt(10) > 0) {
+            return plan(depth);
+        }
+        Plan shared = plan(depth - 1);
+        return new Plan.With(List.of(shared), join(union(new Plan.Shared(0, shared.types())), plan(depth - 1)));
     }
 
     /** As {@link #shrunkJoins}, and sometimes as the input of a further join. */

@@ -63,7 +63,7 @@ class RandomPlansTest {
             Random faults = new Random(seed);
             cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
             for (int i = 0; i < PLANS; i++) {
-                Plan plan = shareRows < 1000 ? random.aroundShrunkJoins(1 + i % 3) : random.plan(1 + i % 4);
+                Plan plan = shareRows < 1000 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i % 4);
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
                 var keyTravel = random.any(List.of(Engine.KeyTravel.values()));
                 check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);

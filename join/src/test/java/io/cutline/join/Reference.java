@@ -24,11 +24,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a plan means, a row at a time and by nested loops. It shares only scalar expressions with the engine. */
-record Reference(Map<String, List<List<Object>>> indices) {
+record Reference(Map<String, List<List<Object>>> indices, List<Plan> shared) {
     private static final long MOST_ROWS = 20_000;
 
     /** A random plan can ask for more than nested loops should be made to do. */
     static final class TooLarge extends RuntimeException {}
+
+    Reference(Map<String, List<List<Object>>> indices) {
+        this(indices, List.of());
+    }
 
     List<List<Object>> run(Plan plan) {
         return switch (plan) {
@@ -59,7 +63,8 @@ record Reference(Map<String, List<List<Object>>> indices) {
                 groups(run(limit.input()), limit.groupBy()).values().stream()
                         .flatMap(rows -> window(rows, limit.keys(), limit.offset(), limit.limit()).stream())
                         .toList();
-            case Plan.Shared shared -> run(shared.input());
+            case Plan.With with -> new Reference(indices, with.shared()).run(with.body());
+            case Plan.Shared rows -> run(shared.get(rows.id()));
             case Plan.UnionAll union ->
                 union.inputs().stream().flatMap(input -> run(input).stream()).toList();
         };

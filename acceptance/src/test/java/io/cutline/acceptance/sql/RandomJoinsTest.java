@@ -37,25 +37,13 @@ class RandomJoinsTest {
                     .toList();
         }
 
-        List<Comparison> results = twins.compare(queries).stream()
-                .filter(result -> !isPastPlanLimit(result))
-                .toList();
+        List<Comparison> results = twins.compare(queries);
 
         new Report("random joins, seed " + seed + ", " + layout, results)
                 .expect(Verdict.WRONG, 0)
                 .expect(Verdict.REFUSED, 0)
                 .expect(Verdict.SAME_ERROR, 0);
         return queries;
-    }
-
-    /** A known limit: each level of correlated subqueries copies the plan around it. A small statement has no excuse. */
-    private static boolean isPastPlanLimit(Comparison result) {
-        int selects = result.query().sql().split("SELECT").length - 1;
-        boolean excused = result.failedWith("54001") && selects > 15;
-        if (excused) {
-            System.out.printf("a statement of %d SELECTs was too complex to plan%n", selects);
-        }
-        return excused;
     }
 
     private static boolean isWorthAsking(Answer postgres, Dice dice) {

@@ -93,13 +93,19 @@ public sealed interface Plan {
         }
     }
 
-    /** An input that might differ if it ran twice. It runs once, and every occurrence of its id gives the same rows. */
-    record Shared(int id, Plan input) implements Plan {
+    /**
+     * The top of a plan that reads some rows more than once. Each of {@code shared} runs at most once, and may read those
+     * before it.
+     */
+    record With(List<Plan> shared, Plan body) implements Plan {
         @Override
         public List<Type> types() {
-            return input.types();
+            return body.types();
         }
     }
+
+    /** The rows of the plan at this position in the {@link With}. Every occurrence gives the same rows. */
+    record Shared(int id, List<Type> types) implements Plan {}
 
     /** Inputs of the same types, one after another. */
     record UnionAll(List<Plan> inputs) implements Plan {

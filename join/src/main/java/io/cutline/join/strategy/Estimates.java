@@ -1,6 +1,7 @@
 package io.cutline.join.strategy;
 
 import io.cutline.join.plan.Plan;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,7 @@ final class Estimates {
     private final Binding binding;
     private final Planner.Counts counts;
     private final IdentityHashMap<Plan.Scan, Estimate> scans = new IdentityHashMap<>();
+    private final List<Estimate> shared = new ArrayList<>();
 
     Estimates(Binding binding, Planner.Counts counts) {
         this.binding = binding;
@@ -25,6 +27,11 @@ final class Estimates {
     /** The live count of a scan, if a join has needed it. */
     Optional<Estimate> known(Plan.Scan scan) {
         return Optional.ofNullable(scans.get(scan));
+    }
+
+    /** Takes the shared plans of a {@link Plan.With}, in order. */
+    void addShared(Plan plan) {
+        shared.add(of(plan, List.of()));
     }
 
     Estimate of(Plan plan, List<Demand> demands) {
@@ -45,7 +52,8 @@ final class Estimates {
                         binding.bind(sort.offset(), sort.limit()).count()));
             }
             case Plan.GroupLimit limit -> of(limit.input(), Demand.through(limit, demands));
-            case Plan.Shared shared -> of(shared.input(), List.of());
+            case Plan.With with -> of(with.body(), demands);
+            case Plan.Shared rows -> shared.get(rows.id());
             case Plan.UnionAll union ->
                 union.inputs().stream()
                         .map(input -> of(input, demands))

@@ -11,9 +11,7 @@ import io.cutline.join.plan.Plan;
 import io.cutline.join.worker.Fragment;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -27,7 +25,7 @@ public final class Planner {
     private final Binding binding;
     private final Estimates estimates;
     private final List<Strategy.Table> tables = new ArrayList<>();
-    private final Map<Integer, Integer> sharedTables = new HashMap<>();
+    private final List<Integer> sharedTables = new ArrayList<>();
 
     private Planner(Binding binding, Counts counts) {
         this.binding = binding;
@@ -54,7 +52,8 @@ public final class Planner {
             case Plan.Aggregate aggregate -> aggregate(aggregate, Demand.through(aggregate, demands));
             case Plan.Sort sort -> sort(sort, demands);
             case Plan.GroupLimit limit -> groupLimit(limit, Demand.through(limit, demands));
-            case Plan.Shared shared -> shared(shared);
+            case Plan.With with -> with(with);
+            case Plan.Shared shared -> new Flow(new Flow.Replay(sharedTables.get(shared.id())));
             case Plan.UnionAll union ->
                 new Flow(new Flow.Union(union.inputs().stream()
                         .map(input -> flow(input, demands))
@@ -148,11 +147,12 @@ public final class Planner {
         return flow.then(new Step.GroupLimit(limit.groupBy(), binding.bind(limit.offset(), limit.limit())));
     }
 
-    private Flow shared(Plan.Shared shared) {
-        if (!sharedTables.containsKey(shared.id())) {
-            sharedTables.put(shared.id(), addTable(flow(shared.input(), List.of()), shared.types(), List.of(), 0));
+    private Flow with(Plan.With with) {
+        for (Plan shared : with.shared()) {
+            estimates.addShared(shared);
+            sharedTables.add(addTable(flow(shared, List.of()), shared.types(), List.of(), 0));
         }
-        return new Flow(new Flow.Replay(sharedTables.get(shared.id())));
+        return flow(with.body(), List.of());
     }
 
     private int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys, double expectedRows) {

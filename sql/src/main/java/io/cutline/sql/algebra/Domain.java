@@ -10,6 +10,7 @@ import io.cutline.sql.algebra.Decorrelator.Keyed;
 import io.cutline.sql.algebra.Decorrelator.Opened;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ final class Domain {
     private final Node outer;
     private final List<Ref> outerColumns;
     private final BitSet outerVariables;
+    private final IdentityHashMap<Node, Tagged> rewritten = new IdentityHashMap<>();
     /** What a tag holds: the outer columns, then whatever else it takes to tell their values apart. */
     private final List<Expr> identity;
 
@@ -68,7 +70,22 @@ final class Domain {
         return new Tagged(values, values.columns());
     }
 
+    /** A subtree may be used many times. It is rewritten once, but each use needs variables of its own for the tag. */
     private Tagged tag(Node node) {
+        Tagged known = rewritten.get(node);
+        if (known == null) {
+            known = rewrite(node);
+            rewritten.put(node, known);
+            return known;
+        }
+        List<Ref> tag = workspace.fresh(identity);
+        return new Tagged(
+                new Node.Project(
+                        known.rows(), Lists.concat(node.columns(), tag), Lists.concat(node.columns(), known.tag())),
+                tag);
+    }
+
+    private Tagged rewrite(Node node) {
         if (!isCorrelated(node)) {
             Tagged values = values();
             return new Tagged(new Node.Join(Kind.INNER, values.rows(), node, Expr.TRUE), values.tag());

@@ -14,8 +14,7 @@ import java.util.Optional;
 
 /** The variables of one statement, and its subqueries. Until it is joined, a subquery is a variable in an expression. */
 public final class Workspace {
-    private static final int MAX_VARIABLES = 50_000;
-    private static final int MAX_SUBQUERIES = 200;
+    private static final int MAX_VARIABLES = 200_000;
 
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
@@ -46,9 +45,6 @@ public final class Workspace {
             if (known.getValue().equals(subquery)) {
                 return new Ref(known.getKey(), type);
             }
-        }
-        if (subqueries.size() == MAX_SUBQUERIES) {
-            throw ErrorCode.TOO_COMPLEX.error("the statement has more than ", MAX_SUBQUERIES, " subqueries");
         }
         Ref variable = fresh(type);
         subqueries.put(variable.index(), subquery);

@@ -2,6 +2,8 @@ package io.cutline.sql.plan;
 
 import io.cutline.join.plan.Plan;
 import io.cutline.sql.algebra.Node;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.calcite.plan.Contexts;
@@ -28,17 +30,36 @@ public final class Planner {
             .map(Planner::withoutSimplifying)
             .toList();
 
-    private Planner() {}
+    private final Sharing sharing;
+    private final List<Plan> shared = new ArrayList<>();
+    private final IdentityHashMap<Node, Plan> references = new IdentityHashMap<>();
+
+    private Planner(Node query) {
+        sharing = new Sharing(query);
+    }
 
     /** Takes a millisecond or so, and for a large statement a deep stack. */
     public static Plan plan(Node query) {
+        Planner planner = new Planner(query);
+        Plan body = planner.planTree(query);
+        return planner.shared.isEmpty() ? body : new Plan.With(planner.shared, body);
+    }
+
+    private Plan reference(Node node) {
+        if (!references.containsKey(node)) {
+            Plan plan = planTree(node);
+            references.put(node, new Plan.Shared(shared.size(), plan.types()));
+            shared.add(plan);
+        }
+        return references.get(node);
+    }
+
+    private Plan planTree(Node tree) {
         HepPlanner rules = new HepPlanner(HepProgram.builder()
                 .addMatchOrder(HepMatchOrder.DEPTH_FIRST)
                 .addRuleCollection(RULES)
                 .build());
-        rules.setRoot(new ToCalcite(RelOptCluster.create(rules, Scalars.BUILDER), query)
-                .convert(query)
-                .rel());
+        rules.setRoot(new ToCalcite(RelOptCluster.create(rules, Scalars.BUILDER), sharing, this::reference).root(tree));
         return Trimmer.trim(FromCalcite.convert(rules.findBestExp()));
     }
 

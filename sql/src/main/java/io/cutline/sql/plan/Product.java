@@ -12,22 +12,25 @@ import java.util.stream.IntStream;
 
 /** A nest of inner joins and filters, flattened: the rows of the product of some inputs that meet some conditions. */
 record Product(List<Node> inputs, List<Expr> conditions) {
-    static Product of(Node node) {
+    static Product of(Node node, Sharing sharing) {
         Product product = new Product(new ArrayList<>(), new ArrayList<>());
-        product.gather(node);
+        product.gather(node, sharing);
         product.conditions.addAll(Conditions.implied(product.conditions));
         return product;
     }
 
     /** Inner conditions come first, since an outer one may count on them as a guard. */
-    private void gather(Node node) {
-        if (node instanceof Node.Filter || (node instanceof Node.Join join && join.kind() == Kind.INNER)) {
-            node.inputs().forEach(this::gather);
-            conditions.addAll(
-                    Exprs.conjuncts(Conditions.factored(node.expressions().getFirst())));
-        } else {
-            inputs.add(node);
+    private void gather(Node nest, Sharing sharing) {
+        for (Node input : nest.inputs()) {
+            boolean nests =
+                    input instanceof Node.Filter || (input instanceof Node.Join join && join.kind() == Kind.INNER);
+            if (nests && !sharing.isShared(input)) {
+                gather(input, sharing);
+            } else {
+                inputs.add(input);
+            }
         }
+        conditions.addAll(Exprs.conjuncts(Conditions.factored(nest.expressions().getFirst())));
     }
 
     /**

@@ -1,8 +1,5 @@
 package io.cutline.sql.plan;
 
-import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Type;
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
@@ -11,9 +8,9 @@ import io.cutline.join.plan.Plan;
 import io.cutline.join.plan.Plan.Join.Kind;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.algebra.Node;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.RelCollations;
@@ -31,10 +28,7 @@ import org.apache.calcite.util.ImmutableBitSet;
 
 /** Turns algebra into Calcite's operators, and variables into positions. */
 final class ToCalcite {
-    /** A WITH query is planned once for each use, so a short text can stand for a vast tree. */
-    private static final int MAX_OPERATORS = 5_000;
-
-    record Converted(RelNode rel, Layout layout) {
+    private record Converted(RelNode rel, Layout layout) {
         Converted(RelNode rel, List<Ref> columns) {
             this(rel, new Layout(columns));
         }
@@ -42,40 +36,27 @@ final class ToCalcite {
 
     private final RelOptCluster cluster;
     private final Scalars scalars = new Scalars();
-    private final IdentityHashMap<Node, Integer> uses = new IdentityHashMap<>();
-    private final IdentityHashMap<Node, Integer> sharedIds = new IdentityHashMap<>();
-    private int operators;
+    private final Sharing sharing;
+    private final Function<Node, Plan> reference;
 
-    ToCalcite(RelOptCluster cluster, Node root) {
+    /** @param reference gives what stands for a shared subtree */
+    ToCalcite(RelOptCluster cluster, Sharing sharing, Function<Node, Plan> reference) {
         this.cluster = cluster;
-        countUses(root);
+        this.sharing = sharing;
+        this.reference = reference;
     }
 
-    private void countUses(Node node) {
-        uses.merge(node, 1, Integer::sum);
-        // A tree that is used twice uses all its parts twice, unless it is run only once.
-        if (uses.get(node) == 1 || (uses.get(node) == 2 && isRepeatable(node))) {
-            node.inputs().forEach(this::countUses);
-        }
+    private Converted convert(Node node) {
+        return sharing.isShared(node) ? leaf(node, reference.apply(node)) : convertTop(node);
     }
 
-    /** A LIMIT may break ties either way, and a sum of doubles depends on the order in which rows arrive. */
-    private static boolean isRepeatable(Node node) {
+    /** Converts this node itself, even if it is shared. */
+    RelNode root(Node node) {
+        return inOrder(convertTop(node), node);
+    }
+
+    private Converted convertTop(Node node) {
         return switch (node) {
-            case Node.Sort sort -> !sort.dropsRows();
-            case Node.Aggregate aggregate ->
-                aggregate.calls().stream()
-                        .noneMatch(call -> call.type() == Type.DOUBLE
-                                && (call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG));
-            default -> true;
-        };
-    }
-
-    Converted convert(Node node) {
-        if (++operators > MAX_OPERATORS) {
-            throw ErrorCode.TOO_COMPLEX.error("the statement needs more than ", MAX_OPERATORS, " operators");
-        }
-        Converted converted = switch (node) {
             case Node.Scan scan ->
                 leaf(
                         scan,
@@ -86,10 +67,10 @@ final class ToCalcite {
                                 Trimmer.first(scan.fields().size())));
             case Node.Values values ->
                 leaf(values, new Plan.Values(Lists.map(values.columns(), Ref::type), values.rows()));
-            case Node.Filter _ -> product(Product.of(node));
+            case Node.Filter _ -> product(Product.of(node, sharing));
             case Node.Join join ->
                 join.kind() == Kind.INNER
-                        ? product(Product.of(node))
+                        ? product(Product.of(node, sharing))
                         : join(
                                 join.kind(),
                                 convert(join.left()),
@@ -100,11 +81,13 @@ final class ToCalcite {
             case Node.Sort sort -> sort(sort);
             case Node.Union union -> union(union);
         };
-        if (uses.get(node) == 1 || isRepeatable(node)) {
-            return converted;
-        }
-        int id = sharedIds.computeIfAbsent(node, _ -> sharedIds.size());
-        return barrier(converted, input -> new Plan.Shared(id, input));
+    }
+
+    /** The columns of a converted node, in the node's own order. */
+    private RelNode inOrder(Converted rows, Node node) {
+        return rows.layout().columns().equals(node.columns())
+                ? rows.rel()
+                : project(rows, node.columns(), node.columns()).rel();
     }
 
     private Converted leaf(Node node, Plan plan) {
@@ -189,12 +172,7 @@ final class ToCalcite {
     }
 
     private Converted union(Node.Union union) {
-        List<RelNode> arms = Lists.map(union.arms(), arm -> {
-            Converted rows = convert(arm);
-            return rows.layout().columns().equals(arm.columns())
-                    ? rows.rel()
-                    : project(rows, arm.columns(), arm.columns()).rel();
-        });
+        List<RelNode> arms = Lists.map(union.arms(), arm -> inOrder(convert(arm), arm));
         return new Converted(arms.size() == 1 ? arms.getFirst() : LogicalUnion.create(arms, true), union.columns());
     }
 }

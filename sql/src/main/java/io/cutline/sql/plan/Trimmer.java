@@ -96,10 +96,8 @@ final class Trimmer {
             case Plan.UnionAll union ->
                 new Trimmed(new Plan.UnionAll(Lists.map(union.inputs(), arm -> exactly(arm, wanted))), wanted);
             // Its other uses may want other columns.
-            case Plan.Shared shared ->
-                new Trimmed(
-                        new Plan.Shared(shared.id(), trim(shared.input())),
-                        first(shared.types().size()));
+            case Plan.Shared shared -> new Trimmed(shared, first(shared.types().size()));
+            case Plan.With _ -> throw new IllegalArgumentException("each part is trimmed by itself");
         };
     }
 

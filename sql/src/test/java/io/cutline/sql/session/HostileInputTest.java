@@ -37,12 +37,8 @@ class HostileInputTest {
                 Named.of("subqueries", "SELECT " + "(SELECT ".repeat(MANY) + "1" + ")".repeat(MANY)),
                 Named.of("tables", "SELECT FROM " + list(MANY, ", ", i -> "orders o" + i)),
                 Named.of(
-                        "BETWEEN doubling", "SELECT " + "(".repeat(40) + "true" + " BETWEEN true AND true)".repeat(40)),
-                Named.of(
-                        "WITH doubling",
-                        "WITH w0 AS (SELECT 1), "
-                                + list(40, ", ", i -> "w%d AS (SELECT FROM w%d a, w%<d b)".formatted(i + 1, i))
-                                + " TABLE w40"));
+                        "BETWEEN doubling",
+                        "SELECT " + "(".repeat(40) + "true" + " BETWEEN true AND true)".repeat(40)));
     }
 
     @ParameterizedTest
@@ -54,17 +50,22 @@ class HostileInputTest {
                 .isEqualTo(ErrorCode.TOO_COMPLEX);
     }
 
-    static Stream<Named<String>> wideButShallow() {
+    static Stream<Named<String>> largeButFair() {
         return Stream.of(
                 Named.of("IN", "SELECT 1 FROM orders WHERE buyer_id IN (" + list(MANY, ",", Integer::toString) + ")"),
                 Named.of("VALUES", "VALUES " + list(MANY, ",", i -> "(" + i + ")")),
                 Named.of("OR", "SELECT 1 FROM orders WHERE " + list(10_000, " OR ", i -> "buyer_id = " + i)),
-                Named.of("UNION", list(500, " UNION ", i -> "SELECT 1 FROM orders WHERE buyer_id = " + i)));
+                Named.of("UNION", list(500, " UNION ", i -> "SELECT 1 FROM orders WHERE buyer_id = " + i)),
+                Named.of(
+                        "WITH doubling",
+                        "WITH w0 AS (SELECT 1), "
+                                + list(40, ", ", i -> "w%d AS (SELECT 1 FROM w%d a, w%<d b)".formatted(i + 1, i))
+                                + " TABLE w40"));
     }
 
     @ParameterizedTest
     @MethodSource
-    void wideButShallow(String query) {
+    void largeButFair(String query) {
         assertThat(session.prepare(query, List.of()).columns().orElseThrow()).hasSize(1);
     }
 

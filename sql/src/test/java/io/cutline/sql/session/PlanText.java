@@ -6,12 +6,14 @@ import io.cutline.core.expr.ExprPrinter;
 import io.cutline.core.expr.SortKey;
 import io.cutline.join.plan.Plan;
 import io.cutline.sql.algebra.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
 /** A plan as indented text, with columns named after where they came from. */
 final class PlanText {
     private final StringBuilder text = new StringBuilder();
+    private final List<List<String>> sharedColumns = new ArrayList<>();
 
     static String of(Plan plan) {
         PlanText printer = new PlanText();
@@ -50,7 +52,11 @@ final class PlanText {
                         input.apply(limit.input()),
                         in -> "GroupLimit " + Lists.map(limit.groupBy(), in::get) + " by "
                                 + order(limit.keys(), limit.offset(), limit.limit(), in));
-            case Plan.Shared shared -> keeping(input.apply(shared.input()), _ -> "Shared " + shared.id());
+            case Plan.With with -> {
+                with.shared().forEach(each -> sharedColumns.add(input.apply(each)));
+                yield new Line("With " + with.shared().size() + " shared", input.apply(with.body()));
+            }
+            case Plan.Shared shared -> new Line("Shared " + shared.id(), sharedColumns.get(shared.id()));
             case Plan.UnionAll union ->
                 new Line("UnionAll", Lists.map(union.inputs(), input).getFirst());
         };
