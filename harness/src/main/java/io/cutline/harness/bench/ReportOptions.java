@@ -29,6 +29,11 @@ final class ReportOptions {
                     "Time for replaying answers; 0 checks none (default: as long as all take for small, otherwise 30).")
     Optional<Integer> checkSeconds;
 
+    @Option(
+            names = "--check-all",
+            description = "After that time, holds every answer against handwritten loops, which are much faster.")
+    boolean checkAll;
+
     @Option(names = "--json", paramLabel = "FILE", description = "Where the report goes.")
     Path json = Path.of("bench.json");
 
@@ -55,7 +60,8 @@ final class ReportOptions {
         }
         System.out.println("Replaying the writes in DuckDB");
         try (var replay = new Replay(records.dataset(), records.writeLogs())) {
-            return Verdict.of(answers, replay, allowed);
+            Verdict verdict = Verdict.of(answers, replay, allowed);
+            return checkAll ? verdict.completed(answers, replay) : verdict;
         }
     }
 }

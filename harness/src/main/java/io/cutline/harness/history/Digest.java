@@ -7,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** A result in 16 bytes, the same from any JDBC driver. It knows text, doubles, timestamps and whole numbers. */
@@ -32,6 +33,28 @@ public record Digest(long rows, long hash) implements Serializable {
             rows++;
         }
         return new Digest(rows, hash);
+    }
+
+    /** The same for rows of strings, doubles, nulls, and longs, as which times count too, in milliseconds. */
+    static Digest of(List<List<Object>> rows, boolean ordered) {
+        long hash = 0;
+        for (int i = 0; i < rows.size(); i++) {
+            long row = ordered ? i : 0;
+            for (Object cell : rows.get(i)) {
+                row = mix(row, cell(cell));
+            }
+            hash += row;
+        }
+        return new Digest(rows.size(), hash);
+    }
+
+    private static long cell(Object value) {
+        return switch (value) {
+            case null -> NULL;
+            case String text -> text(text);
+            case Double number -> Double.doubleToLongBits(number);
+            default -> (Long) value;
+        };
     }
 
     private static long cell(ResultSet result, int column, int type) throws SQLException {

@@ -26,7 +26,7 @@ import org.duckdb.DuckDBConnection;
  * <p>Each version of a document is a row that is valid from its own sequence number up to that of the next write to
  * its id. A loaded document is valid from the start, so only cuts that hold the whole load can be replayed.
  */
-public final class Replay implements AutoCloseable {
+public final class Replay implements Oracle, AutoCloseable {
     private static final int BEFORE_ALL = -1;
 
     private final Dataset data;
@@ -56,7 +56,7 @@ public final class Replay implements AutoCloseable {
         }
     }
 
-    /** The right answer to a query at the cut that {@link Cut#seqNos} describes. */
+    @Override
     public Digest answer(Query query, String seqNos) throws SQLException {
         return answer(query.inlined(), query.kind().isOrdered(), seqNos);
     }
@@ -68,6 +68,26 @@ public final class Replay implements AutoCloseable {
                 Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
             return Digest.of(result, ordered);
+        }
+    }
+
+    interface RowReader {
+        void read(ResultSet row) throws SQLException;
+    }
+
+    List<Table> tables() {
+        return data.profile().tables();
+    }
+
+    /** Each row has the version's shard, its first and its last number, and then these columns. */
+    void forEachVersion(Table table, String columns, String order, RowReader reader) throws SQLException {
+        String sql = "SELECT shard, first_seq_no, last_seq_no, %s FROM %s_versions ORDER BY %s"
+                .formatted(columns, table.index(), order);
+        try (Statement statement = database.createStatement();
+                ResultSet rows = statement.executeQuery(sql)) {
+            while (rows.next()) {
+                reader.read(rows);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package io.cutline.harness.history;
 import io.cutline.harness.workload.QueryKind;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The outcome of replaying answers.
@@ -29,7 +31,7 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
     }
 
     /** Checks answers in random order, the kinds of query taking turns, until all are done or the time is up. */
-    public static Verdict of(List<Answer> answers, Replay replay, Duration allowed) {
+    public static Verdict of(List<Answer> answers, Oracle oracle, Duration allowed) {
         Queue<Answer> pending = new ConcurrentLinkedQueue<>(inTurns(answers));
         Map<QueryKind, Long> checked = new ConcurrentHashMap<>();
         Queue<String> wrong = new ConcurrentLinkedQueue<>();
@@ -38,7 +40,7 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
                 .parallel()
                 .forEach(_ -> {
                     for (Answer answer = pending.poll(); answer != null; answer = pending.poll()) {
-                        faultOf(answer, replay).ifPresent(wrong::add);
+                        faultOf(answer, oracle).ifPresent(wrong::add);
                         checked.merge(answer.query().kind(), 1L, Long::sum);
                         if (Duration.ofNanos(System.nanoTime() - start).compareTo(allowed) > 0) {
                             break;
@@ -46,6 +48,18 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
                     }
                 });
         return new Verdict(answers.size(), new TreeMap<>(checked), List.copyOf(wrong));
+    }
+
+    /** Holds every answer against the {@link Loops}, if this verdict left some unchecked. What it found wrong stays so. */
+    public Verdict completed(List<Answer> all, Replay replay) throws SQLException {
+        if (checked() == answers) {
+            return this;
+        }
+        Verdict second = of(all, new Loops(replay), ChronoUnit.FOREVER.getDuration());
+        return new Verdict(
+                answers,
+                second.checkedByKind,
+                Stream.concat(wrong.stream(), second.wrong.stream()).distinct().toList());
     }
 
     public long checked() {
@@ -67,10 +81,10 @@ public record Verdict(int answers, Map<QueryKind, Long> checkedByKind, List<Stri
                 .toList();
     }
 
-    private static Optional<String> faultOf(Answer answer, Replay replay) {
+    private static Optional<String> faultOf(Answer answer, Oracle oracle) {
         String fault;
         try {
-            Digest right = replay.answer(answer.query(), answer.seqNos());
+            Digest right = oracle.answer(answer.query(), answer.seqNos());
             if (right.equals(answer.digest())) {
                 return Optional.empty();
             }
