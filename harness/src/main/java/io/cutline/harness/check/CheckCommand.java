@@ -45,7 +45,8 @@ public final class CheckCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "NAME",
             showDefaultValue = Visibility.NEVER,
-            description = "Deals these, in this order (default: all, shuffled): ${COMPLETION-CANDIDATES}.")
+            description =
+                    "Deals these, in this order (default: all but the last two, shuffled): ${COMPLETION-CANDIDATES}.")
     List<Fault> faults = new ArrayList<>();
 
     @Option(names = "--rounds", paramLabel = "N", description = "How often to go through the faults.")
@@ -98,7 +99,8 @@ public final class CheckCommand implements Callable<Integer> {
         System.out.printf("Seed %d; files are in %s%n", seed, folder);
         Findings findings = outside.nodes().isEmpty()
                 ? checkOwnCluster(folder)
-                : new Run(outside.nodes(), load, seed, folder).under(outside::await);
+                : new Run(outside.nodes(), load, seed, folder)
+                        .under((notebook, awaitRecovery, _) -> outside.await(notebook, awaitRecovery));
         if (dir.isEmpty() && findings.broken().isEmpty()) {
             Folders.delete(folder);
         }
@@ -115,15 +117,15 @@ public final class CheckCommand implements Callable<Integer> {
                 plan.stream().flatMap(fault -> fault.needs().stream()).collect(Collectors.toSet());
         try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts))) {
             return new Run(rig.cluster().nodes(), load, seed, folder)
-                    .under((notebook, awaitRecovery) -> new Nemesis(
-                                    rig, notebook, Duration.ofSeconds(faultSeconds), random)
+                    .under((notebook, awaitRecovery, readAllThrough) -> new Nemesis(
+                                    rig, notebook, Duration.ofSeconds(faultSeconds), random, readAllThrough)
                             .deal(plan, awaitRecovery));
         }
     }
 
     private List<Fault> plan(RandomGenerator random) {
         List<Fault> round = new ArrayList<>();
-        for (Fault fault : faults.isEmpty() ? List.of(Fault.values()) : faults) {
+        for (Fault fault : faults.isEmpty() ? Fault.usual() : faults) {
             fault.needs()
                     .filter(part -> !part.available())
                     .ifPresentOrElse(
@@ -136,6 +138,9 @@ public final class CheckCommand implements Callable<Integer> {
                 Collections.shuffle(round, random);
             }
             plan.addAll(round);
+        }
+        if (plan.contains(Fault.ADD_NODE) && plan.indexOf(Fault.ADD_NODE) < plan.size() - 1) {
+            throw new IllegalStateException(Fault.ADD_NODE + " can only be the last fault of a run");
         }
         return plan;
     }

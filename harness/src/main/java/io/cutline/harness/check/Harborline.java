@@ -17,6 +17,7 @@ import io.cutline.harness.history.WriteLog;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.load.QueryLoad;
 import io.cutline.harness.load.Sample;
+import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.QueryMix;
@@ -31,6 +32,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +59,8 @@ final class Harborline {
     private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
     private final Map<Shard, Long> highestAcknowledged = new ConcurrentHashMap<>();
     private final List<Contents> atLast = new ArrayList<>();
+
+    private final List<Contents> meanwhile = new ArrayList<>();
 
     private record Contents(String query, Digest digest, Cut cut) {}
 
@@ -85,21 +89,45 @@ final class Harborline {
     }
 
     void join(RandomGenerator random) {
+        switch (load.cache) {
+            case OFF -> join(false, 1, random);
+            case ON -> join(true, 1, random);
+            case BOTH -> {
+                RandomGenerator other = new SplittableRandom(random.nextLong());
+                Threads.runAll(List.of(() -> join(false, 2, random), () -> join(true, 2, other)));
+            }
+        }
+    }
+
+    /** Offers one of some equal parts of the joins. */
+    private void join(boolean cache, int parts, RandomGenerator random) {
+        QueryMix mix = cache ? new QueryMix(data).repeating(load.pool, random) : new QueryMix(data);
         Consumer<Sample.Join> note = join ->
                 notebook.add(new Event.Join(span(join), join.cutAgeMillis(), Optional.ofNullable(join.error())));
-        try (var queries = new QueryLoad(router, new QueryLoad.Settings(load.connections, false, false))) {
+        try (var queries =
+                new QueryLoad(router, new QueryLoad.Settings(Math.ceilDiv(load.connections, parts), cache, false))) {
             queries.run(
-                    notebook.clock(),
-                    load.joinRate,
-                    new QueryMix(data),
-                    random,
-                    new QueryLoad.Listener(note, answers::add));
+                    notebook.clock(), load.joinRate / parts, mix, random, new QueryLoad.Listener(note, answers::add));
         }
     }
 
     /** Reads every document, once the load has ended. */
     void readAllAtLast() throws SQLException {
-        try (Connection connection = router.node(0).connect();
+        readAll(0, atLast::add);
+    }
+
+    /** Reads every field of every document while the load runs, and so looks at what no join does. */
+    void readAllThrough(int node) {
+        long sent = notebook.now();
+        try {
+            readAll(node, meanwhile::add);
+        } catch (SQLException e) {
+            notebook.add(new Event.FailedRead(new Span(node, sent, notebook.now()), Event.Mode.LATEST, e.toString()));
+        }
+    }
+
+    private void readAll(int node, Consumer<Contents> reader) throws SQLException {
+        try (Connection connection = router.node(node).connect();
                 Statement statement = connection.createStatement()) {
             statement.execute("SET cutline.freshness = 'latest'");
             statement.setFetchSize(FETCH_ROWS);
@@ -108,7 +136,7 @@ final class Harborline {
                 String fields = table.fields().stream().map(Table.Field::name).collect(Collectors.joining(", "));
                 String query = "SELECT _id, " + fields + " FROM " + table.index();
                 try (ResultSet rows = statement.executeQuery(query)) {
-                    atLast.add(new Contents(query, Digest.of(rows, false), Cut.last(connection)));
+                    reader.accept(new Contents(query, Digest.of(rows, false), Cut.last(connection)));
                 }
             }
         }
@@ -131,9 +159,24 @@ final class Harborline {
                         contents,
                         replay.answer(contents.query(), false, contents.cut().seqNos()));
             }
-            Verdict verdict = Verdict.of(List.copyOf(answers), replay, Duration.ofSeconds(load.replaySeconds));
-            notebook.add(new Event.Trial(Promise.EXACT, "joins replayed", verdict.checked(), verdict.wrong()));
+            for (Contents contents : meanwhile) {
+                Digest right =
+                        replay.answer(contents.query(), false, contents.cut().seqNos());
+                List<String> wrong =
+                        right.equals(contents.digest()) ? List.of() : List.of(contents + " is not " + right);
+                notebook.add(new Event.Trial(Promise.EXACT, "whole indices", 1, wrong));
+            }
+            replayJoins(replay);
         }
+    }
+
+    private void replayJoins(Replay replay) throws SQLException {
+        List<Answer> all = List.copyOf(answers);
+        System.out.printf("Replaying %,d joins from %s%n", all.size(), Instant.now());
+        Verdict bySql = Verdict.of(all, replay, Duration.ofSeconds(load.replaySeconds));
+        Verdict verdict = bySql.completed(all, replay);
+        System.out.printf("Replayed them by %s, %,d of them in DuckDB%n", Instant.now(), bySql.checked());
+        notebook.add(new Event.Trial(Promise.EXACT, "joins replayed", verdict.checked(), verdict.wrong()));
     }
 
     private void judge(Contents contents, Digest right) {

@@ -1,12 +1,25 @@
 package io.cutline.harness.check;
 
+import io.cutline.harness.check.probe.Extra;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.workload.Profile;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The load under which the faults are dealt. */
 final class LoadOptions {
-    @Option(names = "--profile", paramLabel = "NAME", description = "The Harborline data: small or standard.")
+    enum Cache {
+        OFF,
+        ON,
+        BOTH
+    }
+
+    @Option(
+            names = "--profile",
+            paramLabel = "NAME",
+            description = "The Harborline data: small, standard or explosion.")
     Profile profile = Profile.SMALL;
 
     @Option(
@@ -25,12 +38,32 @@ final class LoadOptions {
     int connections = 60;
 
     @Option(
+            names = "--cache",
+            paramLabel = "on|off|both",
+            description = "Their cutline.cache. With it on they repeat a pool of queries; both offers half each way.")
+    Cache cache = Cache.OFF;
+
+    @Option(names = "--pool", paramLabel = "N", description = "How many queries that pool has.")
+    int pool = 40;
+
+    @Option(
+            names = "--beside",
+            split = ",",
+            paramLabel = "NAME",
+            showDefaultValue = Visibility.NEVER,
+            description = "More clients, which run beside the faults: transactions, schema.")
+    List<Extra> extras = new ArrayList<>();
+
+    @Option(
             names = "--warmup",
             paramLabel = "SECONDS",
             description = "Load before the first fault, in which timing is not judged.")
     int warmUpSeconds = 10;
 
-    @Option(names = "--replay-seconds", paramLabel = "SECONDS", description = "The most time for replaying joins.")
+    @Option(
+            names = "--replay-seconds",
+            paramLabel = "SECONDS",
+            description = "The most time for replaying joins in DuckDB. If some are left, loops replay them all.")
     int replaySeconds = 300;
 
     @Option(

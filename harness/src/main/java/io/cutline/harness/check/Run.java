@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -34,7 +35,7 @@ final class Run {
 
     /** Whatever harms the cluster. It returns when the load should end. */
     interface Faults {
-        void deal(Notebook notebook, Runnable awaitRecovery) throws IOException;
+        void deal(Notebook notebook, Runnable awaitRecovery, IntConsumer readAllThrough) throws IOException;
     }
 
     Run(List<Node> nodes, LoadOptions load, long seed, Path dir) {
@@ -58,7 +59,7 @@ final class Run {
             CompletableFuture<Void> clients = start(probes, harborline, notebook);
             try {
                 warmUp(notebook);
-                faults.deal(notebook, awaitRecovery);
+                faults.deal(notebook, awaitRecovery, harborline::readAllThrough);
                 notebook.clock().stop();
                 clients.join();
                 awaitRecovery.run();
@@ -79,7 +80,7 @@ final class Run {
         var seeds = new SplittableRandom(seed).split();
         RandomGenerator forWrites = seeds.split();
         RandomGenerator forJoins = seeds.split();
-        List<Runnable> clients = new ArrayList<>(probes.clients(seeds));
+        List<Runnable> clients = new ArrayList<>(probes.clients(seeds, load.extras));
         clients.add(() -> harborline.write(forWrites));
         clients.add(() -> harborline.join(forJoins));
         notebook.begin();

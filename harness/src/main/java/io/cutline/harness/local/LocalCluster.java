@@ -195,6 +195,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts one more node, which takes the next number. */
     public void addNode() {
+        if (options.starter.isPresent()) {
+            startDirectly(List.of(nodes.size()));
+            return;
+        }
         launch(Processes.cutline("cluster", "add-node", "--dir", dir.toString()));
     }
 

@@ -76,8 +76,8 @@ public final class Rig implements AutoCloseable {
     /** Returns once the nodes listen. */
     public Rig(Settings settings) {
         this.settings = settings;
-        basePort = settings.basePort().orElseGet(() -> Ports.freeRange(PORTS_PER_NODE * settings.nodes()));
-        links = new Links(settings.nodes());
+        basePort = settings.basePort().orElseGet(() -> Ports.freeRange(PORTS_PER_NODE * room()));
+        links = new Links(room());
         clocks = new WallClocks(settings.dir());
         disks = new SmallDisks(
                 has(Part.SMALL_DISKS) ? numbers().mapToObj(this::disk).toList() : List.of());
@@ -122,7 +122,7 @@ public final class Rig implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return numbers().mapToObj(this::node).toList();
+        return IntStream.range(0, processes.size()).mapToObj(this::node).toList();
     }
 
     private ProcessBuilder command(int node) throws IOException {
@@ -155,7 +155,8 @@ public final class Rig implements AutoCloseable {
     /** Each node has its own idea of where the others are. */
     private Path writeHosts(int node) throws IOException {
         List<String> lines = new ArrayList<>(List.of("127.0.0.1 localhost"));
-        numbers().forEach(to -> lines.add((has(Part.LINKS) ? Links.address(node, to) : "127.0.0.1") + " " + name(to)));
+        IntStream.range(0, room())
+                .forEach(to -> lines.add((has(Part.LINKS) ? Links.address(node, to) : "127.0.0.1") + " " + name(to)));
         return Files.write(settings.dir().resolve(name(node) + ".hosts"), lines);
     }
 
@@ -183,6 +184,11 @@ public final class Rig implements AutoCloseable {
 
     private boolean has(Part part) {
         return settings.parts().contains(part);
+    }
+
+    /** One node may be added to those that the cluster starts with. */
+    private int room() {
+        return settings.nodes() + 1;
     }
 
     private IntStream numbers() {

@@ -6,6 +6,7 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Draws queries by their shares, each with fresh parameters. Immutable. */
 public final class QueryMix {
@@ -16,6 +17,9 @@ public final class QueryMix {
     private final List<QueryKind> kinds;
     private final Weighted shares;
 
+    /** If it is not empty, every query is one of these. */
+    private final List<Query> pool;
+
     /** The profile's own mix. */
     public QueryMix(Dataset data) {
         this(data, sharesOf(data.profile()));
@@ -24,8 +28,22 @@ public final class QueryMix {
     /** @param shares need not add up to anything */
     public QueryMix(Dataset data, Map<QueryKind, Double> shares) {
         this.data = data;
+        pool = List.of();
         kinds = shares.keySet().stream().sorted().toList();
         this.shares = new Weighted(kinds.stream().mapToDouble(shares::get).toArray());
+    }
+
+    private QueryMix(QueryMix mix, List<Query> pool) {
+        data = mix.data;
+        kinds = mix.kinds;
+        shares = mix.shares;
+        this.pool = pool;
+    }
+
+    /** Repeats a few queries of this mix, as dashboards do. */
+    public QueryMix repeating(int queries, RandomGenerator random) {
+        return new QueryMix(
+                this, Stream.generate(() -> draw(random)).limit(queries).toList());
     }
 
     private static Map<QueryKind, Double> sharesOf(Profile profile) {
@@ -44,7 +62,7 @@ public final class QueryMix {
     }
 
     public Query draw(RandomGenerator random) {
-        return draw(kinds.get(shares.draw(random)), random);
+        return pool.isEmpty() ? draw(kinds.get(shares.draw(random)), random) : pool.get(random.nextInt(pool.size()));
     }
 
     public Query draw(QueryKind kind, RandomGenerator random) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Damages the files of a stopped node, knowing nothing of what they are. */
+/** Damages the files of a stopped or paused node, knowing nothing of what they are. */
 final class Corruption {
     private static final int LARGEST = 30;
     private static final int FILES = 3;
@@ -19,28 +19,46 @@ final class Corruption {
 
     /** Flips a byte in some of the largest files, which hold the documents, and in some of any size. */
     static void deal(Path data, RandomGenerator random) {
+        List<Path> files = largestFirst(data);
+        for (int i = 0; i < FILES; i++) {
+            report(flip(files.get(random.nextInt(Math.min(LARGEST, files.size()))), random));
+            report(flip(files.get(random.nextInt(files.size())), random));
+        }
+    }
+
+    /** A running node reads little of what it has on disk, so for that it takes a flipped byte in every file. */
+    static void everywhere(Path data, RandomGenerator random) {
+        List<Path> files = largestFirst(data);
+        files.forEach(file -> flip(file, random));
+        report("a byte in each of " + files.size() + " files");
+    }
+
+    private static List<Path> largestFirst(Path data) {
         try (Stream<Path> paths = Files.walk(data)) {
-            List<Path> files = paths.filter(path -> Files.isRegularFile(path) && size(path) > 0)
+            return paths.filter(path -> Files.isRegularFile(path) && size(path) > 0)
                     .sorted(Comparator.comparingLong(Corruption::size).reversed())
                     .toList();
-            for (int i = 0; i < FILES; i++) {
-                flip(files.get(random.nextInt(Math.min(LARGEST, files.size()))), random);
-                flip(files.get(random.nextInt(files.size())), random);
-            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    private static void flip(Path path, RandomGenerator random) throws IOException {
+    /** Gives which byte it was. */
+    private static String flip(Path path, RandomGenerator random) {
         try (var file = new RandomAccessFile(path.toFile(), "rw")) {
             long position = random.nextLong(file.length());
             file.seek(position);
             int old = file.read();
             file.seek(position);
             file.write(~old);
-            System.out.printf("%10s  flipped byte %d of %s%n", "", position, path);
+            return "byte " + position + " of " + path;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+    }
+
+    private static void report(String flipped) {
+        System.out.printf("%10s  flipped %s%n", "", flipped);
     }
 
     private static long size(Path path) {

@@ -1,6 +1,8 @@
 package io.cutline.harness.check.faults;
 
 import io.cutline.harness.local.Rig;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -25,7 +27,14 @@ public enum Fault {
     KILL_ALL,
     KILL_ALL_LOSE_DISK,
     STALE_WIPED_DOWN,
-    STORM;
+    STORM,
+    ROTTING_FILES,
+    ADD_NODE;
+
+    /** The others are dealt only by name: one needs files that take half a minute to appear, and one is never undone. */
+    public static List<Fault> usual() {
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE)));
+    }
 
     public Optional<Rig.Part> needs() {
         return switch (this) {

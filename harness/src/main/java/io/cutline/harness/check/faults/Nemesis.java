@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Deals faults one at a time, each to a cluster that has recovered from the last. */
@@ -22,13 +23,16 @@ public final class Nemesis {
     private final Roles roles;
     private final Stories stories;
 
-    /** @param length how long each fault is left in force */
-    public Nemesis(Rig rig, Notebook notebook, Duration length, RandomGenerator random) {
+    /**
+     * @param length how long each fault is left in force
+     * @param readAllThrough has a node read every document, for the judge
+     */
+    public Nemesis(Rig rig, Notebook notebook, Duration length, RandomGenerator random, IntConsumer readAllThrough) {
         this.rig = rig;
         this.notebook = notebook;
         this.random = random;
         roles = new Roles(rig.cluster());
-        stories = new Stories(rig, notebook, length, random);
+        stories = new Stories(rig, notebook, length, random, readAllThrough);
     }
 
     /** Throws if the cluster does not recover from one of them. */

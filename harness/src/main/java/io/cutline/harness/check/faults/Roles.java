@@ -1,11 +1,13 @@
 package io.cutline.harness.check.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.check.probe.Probes;
 import io.cutline.harness.check.seen.Shard;
 import io.cutline.harness.local.LocalCluster;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Who does what in the cluster just now, as one node tells it. */
 record Roles(LocalCluster cluster) {
@@ -26,12 +28,17 @@ record Roles(LocalCluster cluster) {
         };
     }
 
+    boolean hasCopies(int node) {
+        return allCopies().anyMatch(row -> cluster.numberOf(row.path("node").asText()) == node);
+    }
+
+    private Stream<JsonNode> allCopies() {
+        return cluster.rest(0).get("/_cat/shards?format=json").require().valueStream();
+    }
+
     /** The nodes that hold a shard, its leader first. */
     List<Integer> copies(Shard shard) {
-        return cluster.rest(0)
-                .get("/_cat/shards?format=json")
-                .require()
-                .valueStream()
+        return allCopies()
                 .filter(row -> row.path("index").asText().equals(shard.index())
                         && row.path("shard").asInt() == shard.number())
                 .sorted(Comparator.comparing(row -> row.path("prirep").asText()))

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -25,20 +27,22 @@ final class Stories {
     private static final List<Duration> CLOCK_STEPS =
             List.of(Duration.ofSeconds(-2), Duration.ofHours(1), Duration.ofDays(-1), Duration.ofSeconds(3));
     private static final Duration MOMENT = Duration.ofMillis(200);
-    private static final Duration WRITES_PATIENCE = Duration.ofMinutes(2);
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Rig rig;
     private final LocalCluster cluster;
     private final Notebook notebook;
     private final Duration length;
     private final RandomGenerator random;
+    private final IntConsumer readAllThrough;
 
-    Stories(Rig rig, Notebook notebook, Duration length, RandomGenerator random) {
+    Stories(Rig rig, Notebook notebook, Duration length, RandomGenerator random, IntConsumer readAllThrough) {
         this.rig = rig;
         cluster = rig.cluster();
         this.notebook = notebook;
         this.length = length;
         this.random = random;
+        this.readAllThrough = readAllThrough;
     }
 
     void tell(Fault fault, int victim) {
@@ -68,6 +72,8 @@ final class Stories {
             case KILL_ALL_LOSE_DISK -> () -> restartAll(() -> cluster.wipeDisk(victim));
             case STALE_WIPED_DOWN -> this::staleWipedDown;
             case STORM -> () -> new Storm(rig, notebook, random).rage(victim, length.multipliedBy(STORM_LENGTHS));
+            case ROTTING_FILES -> () -> rotFiles(victim);
+            case ADD_NODE -> () -> addNode(victim);
         };
         story.run();
     }
@@ -89,6 +95,29 @@ final class Stories {
         cluster.pause(victim);
         notebook.sleep(length);
         cluster.resume(victim);
+    }
+
+    /** The restart at the end makes the node find what its background pass has not, before the next fault comes. */
+    private void rotFiles(int victim) {
+        cluster.pause(victim);
+        notebook.sleep(MOMENT);
+        Corruption.everywhere(Path.of(cluster.node(victim).data()), random);
+        cluster.resume(victim);
+        for (long end = notebook.now() + length.toNanos(); notebook.now() < end; ) {
+            IntStream.range(0, cluster.nodes().size()).forEach(readAllThrough);
+        }
+        restart(victim, () -> {});
+    }
+
+    /** A node dies while copies are moving to the new one, and later the new one, with what it was given. */
+    private void addNode(int victim) {
+        int added = cluster.nodes().size();
+        cluster.addNode();
+        await(() -> new Roles(cluster).hasCopies(added), "no copy has moved to the new node");
+        restart(victim, () -> {});
+        cluster.awaitGreen();
+        restart(added, () -> {});
+        cluster.awaitGreen();
     }
 
     private void oldDisk(int victim) {
@@ -140,9 +169,14 @@ final class Stories {
 
     private void awaitWritesEverywhere() {
         long since = notebook.now();
-        while (!notebook.allSavedSince(since)) {
-            if (notebook.now() - since > WRITES_PATIENCE.toNanos()) {
-                throw new IllegalStateException("some shard has saved no write for " + WRITES_PATIENCE);
+        await(() -> notebook.allSavedSince(since), "some shard has saved no write");
+    }
+
+    private void await(BooleanSupplier condition, String failure) {
+        long since = notebook.now();
+        while (!condition.getAsBoolean()) {
+            if (notebook.now() - since > PATIENCE.toNanos()) {
+                throw new IllegalStateException(failure + " for " + PATIENCE);
             }
             notebook.sleep(MOMENT);
         }

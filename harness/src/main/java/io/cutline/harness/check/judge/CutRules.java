@@ -35,6 +35,7 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
         connections();
         waitsFor();
         events.all(Event.Read.class).forEach(this::freshness);
+        events.all(Event.Uncovered.class).forEach(this::coverage);
         events.all(Event.LostShardQuery.class)
                 .forEach(query -> findings.check(
                         Promise.LOST_SHARD_IS_NAMED,
@@ -43,6 +44,14 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
                                 && query.body().contains(query.index())
                                 && query.body().matches("(?s).*(shard |\\[)\\d.*"),
                         query::toString));
+    }
+
+    /** Only a fault keeps an index out of a cut. */
+    private void coverage(Event.Uncovered refusal) {
+        Span first = refusal.first();
+        var made =
+                new Span(first.node(), first.sent() - TimeUnit.MILLISECONDS.toNanos(refusal.ageMillis()), first.done());
+        findings.check(Promise.REPEATABLE_READ, "errors 40001", !events.isHealthy(made), refusal::toString);
     }
 
     private void exactness() {

@@ -47,6 +47,6 @@ final class HttpReader implements Runnable {
                 .valueStream()
                 .map(row -> row.valueStream().map(cell -> cell.asText(null)).toList())
                 .toList();
-        reads.answered(request, span, reads.newConnection(), Cut.of(answer.required("cut")), cells);
+        reads.answered(request, reads.newConnection(), new Reads.Reply(span, Cut.of(answer.required("cut")), cells));
     }
 }

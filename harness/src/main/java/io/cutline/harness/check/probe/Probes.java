@@ -58,7 +58,7 @@ public final class Probes {
     }
 
     /** Each task runs until the notebook's clock is stopped. */
-    public List<Runnable> clients(SplittableRandom seeds) {
+    public List<Runnable> clients(SplittableRandom seeds, List<Extra> extras) {
         List<Runnable> clients = new ArrayList<>();
         var reads = new Reads(notebook);
         for (int number = 0; number < nodes.size(); number++) {
@@ -71,7 +71,28 @@ public final class Probes {
             clients.add(new SqlReader(reads, node, nodes.get(node), notebook, seeds.split()));
             clients.add(new HttpReader(reads, node, nodes.get(node).rest(), notebook, seeds.split()));
         }
+        for (Extra extra : extras) {
+            for (int node = 0; node < nodes.size(); node++) {
+                RandomGenerator random = seeds.split();
+                clients.add(
+                        switch (extra) {
+                            case TRANSACTIONS -> new LongTransactions(reads, node, nodes.get(node), notebook, random);
+                            case SCHEMA -> () -> keepMakingIndices(reads, random);
+                        });
+            }
+        }
         return clients;
+    }
+
+    /** A name is used again whenever that is safe, so that anything kept of the index before would show. */
+    private void keepMakingIndices(Reads reads, RandomGenerator random) {
+        while (!notebook.isOver()) {
+            String index = "check_new_" + uniqueNumber();
+            boolean free = true;
+            while (free && !notebook.isOver()) {
+                free = new IndexLife(index, nodes, reads, notebook, random).live();
+            }
+        }
     }
 
     /** Looks at every document that was ever written, through the nodes in turn. */

@@ -7,6 +7,12 @@ import io.cutline.harness.check.seen.Position;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.check.seen.Version;
 import io.cutline.harness.client.Cut;
+import io.cutline.harness.client.Node;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +27,8 @@ import java.util.random.RandomGenerator;
 /** What the readers share: their queries, and the cut that any of them saw last. Thread-safe. */
 final class Reads {
     static final Duration TIMEOUT = Duration.ofSeconds(40);
+    static final String NOT_COVERED = "40001";
+
     private static final int COLUMNS = 4;
     private static final int LONGEST_GAP_MILLIS = 200;
 
@@ -47,6 +55,9 @@ final class Reads {
     /** @param reference as in {@link Event.Read} */
     record Request(Selection selection, Event.Mode mode, Optional<Cut> reference) {}
 
+    /** @param cells the rows as text, with null for NULL */
+    record Reply(Span span, Cut cut, List<List<String>> cells) {}
+
     Reads(Notebook notebook) {
         this.notebook = notebook;
     }
@@ -66,11 +77,35 @@ final class Reads {
         return connections.incrementAndGet();
     }
 
-    /** @param cells the rows as text, with null for NULL */
-    void answered(Request request, Span span, long connection, Cut cut, List<List<String>> cells) {
+    static Connection connect(Node node) throws SQLException {
+        return DriverManager.getConnection(node.jdbcUrl() + "&socketTimeout=" + TIMEOUT.toSeconds());
+    }
+
+    Reply ask(Statement statement, Selection selection, int node) throws SQLException {
+        long sent = notebook.now();
+        List<List<String>> cells = new ArrayList<>();
+        try (ResultSet rows = statement.executeQuery(selection.sql())) {
+            while (rows.next()) {
+                List<String> row = new ArrayList<>();
+                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
+                    row.add(rows.getString(column));
+                }
+                cells.add(row);
+            }
+        }
+        var span = new Span(node, sent, notebook.now());
+        return new Reply(span, Cut.last(statement.getConnection()), cells);
+    }
+
+    void failed(Span span, Event.Mode mode, SQLException error) {
+        notebook.add(new Event.FailedRead(span, mode, error.getSQLState() + " " + error.getMessage()));
+    }
+
+    void answered(Request request, long connection, Reply reply) {
+        Cut cut = reply.cut();
         List<Version> versions = new ArrayList<>();
         List<String> indices = request.selection().indices();
-        for (List<String> row : cells) {
+        for (List<String> row : reply.cells()) {
             for (int i = 0; i < indices.size(); i++) {
                 List<String> side = row.subList(i * COLUMNS, (i + 1) * COLUMNS);
                 if (side.getFirst() != null) {
@@ -80,7 +115,7 @@ final class Reads {
         }
         Optional<Position> reference = request.reference().map(Cut::seqNos).map(Position::parse);
         notebook.add(new Event.Read(
-                span,
+                reply.span(),
                 connection,
                 request.mode(),
                 Position.parse(cut.seqNos()),

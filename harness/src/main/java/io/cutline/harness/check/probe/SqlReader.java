@@ -1,18 +1,14 @@
 package io.cutline.harness.check.probe;
 
-import io.cutline.harness.check.seen.Event;
 import io.cutline.harness.check.seen.Event.Mode;
 import io.cutline.harness.check.seen.Notebook;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.client.Cut;
 import io.cutline.harness.client.Node;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -43,18 +39,16 @@ final class SqlReader implements Runnable {
 
     @Override
     public void run() {
-        String url = node.jdbcUrl() + "&socketTimeout=" + Reads.TIMEOUT.toSeconds();
         while (!notebook.isOver()) {
             sent = notebook.now();
             connectionNumber = reads.newConnection();
-            try (Connection connection = DriverManager.getConnection(url);
+            try (Connection connection = Reads.connect(node);
                     Statement statement = connection.createStatement()) {
                 while (!notebook.isOver()) {
                     step(statement);
                 }
             } catch (SQLException e) {
-                notebook.add(new Event.FailedRead(
-                        new Span(number, sent, notebook.now()), mode, e.getSQLState() + " " + e.getMessage()));
+                reads.failed(new Span(number, sent, notebook.now()), mode, e);
                 notebook.sleep(BACK_OFF);
             }
         }
@@ -89,19 +83,8 @@ final class SqlReader implements Runnable {
 
     private Cut read(Statement statement, Reads.Request request) throws SQLException {
         sent = notebook.now();
-        List<List<String>> cells = new ArrayList<>();
-        try (ResultSet rows = statement.executeQuery(request.selection().sql())) {
-            while (rows.next()) {
-                List<String> row = new ArrayList<>();
-                for (int column = 1; column <= rows.getMetaData().getColumnCount(); column++) {
-                    row.add(rows.getString(column));
-                }
-                cells.add(row);
-            }
-        }
-        var span = new Span(number, sent, notebook.now());
-        Cut cut = Cut.last(statement.getConnection());
-        reads.answered(request, span, connectionNumber, cut, cells);
-        return cut;
+        Reads.Reply reply = reads.ask(statement, request.selection(), number);
+        reads.answered(request, connectionNumber, reply);
+        return reply.cut();
     }
 }

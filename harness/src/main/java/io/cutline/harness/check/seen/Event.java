@@ -72,6 +72,13 @@ public sealed interface Event {
 
     record FailedRead(Span span, Mode mode, String error) implements Event {}
 
+    /**
+     * A transaction was told that its cut does not cover a probe index.
+     *
+     * @param first its first statement, which took a cut of this age
+     */
+    record Uncovered(Span first, long ageMillis, String error) implements Event {}
+
     /** An applied write of any index, with the earliest times at which it was acknowledged and at all revealed. */
     record Applied(Shard shard, long seqNo, long sent, long acknowledged, long revealed) implements Event {
         public static final long NEVER = Long.MAX_VALUE;
@@ -83,7 +90,7 @@ public sealed interface Event {
     /** A join of the Harborline workload. */
     record Join(Span span, long ageMillis, Optional<String> error) implements Event {}
 
-    /** The cut of one or more of those joins. */
+    /** The cut of one or more of those joins, or of a whole transaction. */
     record JoinCut(Position cut) implements Event {}
 
     record Fault(Period period) implements Event {}

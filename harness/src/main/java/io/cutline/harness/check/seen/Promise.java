@@ -22,6 +22,7 @@ public enum Promise {
     WAIT_FOR("refresh=wait_for"),
     REPEATABLE_READ("REPEATABLE READ"),
     LOST_SHARD_IS_NAMED("A lost shard is named"),
+    SCHEMA("Indices and mappings"),
     RECOVERS("Recovers by itself");
 
     private final String title;

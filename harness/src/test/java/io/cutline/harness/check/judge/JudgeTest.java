@@ -60,6 +60,7 @@ class JudgeTest {
             new Event.Doubt(A1.shard(), nanos(21_000), nanos(22_000)),
             new Event.WriteAlone("writes", 201, ""),
             new Event.LostShardQuery(span(12_000), "left", 503, "no copy of shard 0 of left"),
+            new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
     @Test
