@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Short runs of {@code bin/cutline check}, which judge no speed. Each draws a seed, and a failure shows it. */
 class FaultCheckTest {
     private static final String LIGHT_LOAD =
-            "check --no-timing --heap 768m --warmup 0 --fault-seconds 3 --write-rate 500 --join-rate 5 --connections 6";
+            "check --heap 768m --warmup 0 --fault-seconds 3 --write-rate 500 --join-rate 5 --connections 6";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
@@ -24,14 +24,16 @@ class FaultCheckTest {
     @Test
     void noPromiseIsBrokenWhileNodesDieAndDisksForget() throws Exception {
         String report = check(
-                "--faults kill,pause,partition,empty-disk,old-disk,kill-all,kill-all-lose-disk,stale-wiped-down", 0);
+                "--no-timing --faults kill,pause,partition,empty-disk,old-disk,kill-all,kill-all-lose-disk,stale-wiped-down",
+                0);
         assertThat(report).containsPattern("\n7 No stale voice +kept");
     }
 
     @Test
     void joinsOverTheTermCapStayExactWhileNodesDie() throws Exception {
         String report = check(
-                "--term-cap 3 -Dcutline.share_rows=10 -Dcutline.spill_above=20000 --faults kill,pause,partition", 0);
+                "--no-timing --term-cap 3 -Dcutline.share_rows=10 -Dcutline.spill_above=20000 --faults kill,pause,partition",
+                0);
         assertThat(report).containsPattern("\n1 Exact +kept .*joins replayed");
     }
 
@@ -40,14 +42,19 @@ class FaultCheckTest {
     @CsvSource(
             delimiter = '|',
             value = {
-                "rewind-too-far       | pause            | 1 | 1 Exact",
-                "newest-readers       | pause            | 1 | 2 Never torn",
-                "latest-does-not-wait | pause            | 1 | latest",
-                "apply-resent-writes  | pause            | 8 | Applied at most once",
-                "trust-any-disk       | stale-wiped-down | 1 | 7 No stale voice"
+                "rewind-too-far         | 1 Exact              | --no-timing --faults pause",
+                "newest-readers         | 2 Never torn         | --no-timing --faults pause",
+                "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
+                "rare-cuts              | 4 Fresh              | --faults pause",
+                "skip-log-on-start      | 5 Durable            | --no-timing --faults kill-all",
+                "no-failover            | 6 Available          | --faults kill --nodes 5",
+                "trust-any-disk         | 7 No stale voice     | --no-timing --faults stale-wiped-down",
+                "write-asks-every-group | 8 Independent shards | --no-timing --faults lost-shard",
+                "latest-does-not-wait   | latest               | --no-timing --faults pause",
+                "apply-resent-writes    | Applied at most once | --no-timing --faults pause --rounds 8"
             })
-    void aPlantedBugIsCaught(String bug, String fault, int rounds, String promise) throws Exception {
-        String report = check("-Dcutline.plantedBug=%s --faults %s --rounds %d".formatted(bug, fault, rounds), 1);
+    void aPlantedBugIsCaught(String bug, String promise, String options) throws Exception {
+        String report = check("-Dcutline.plantedBug=" + bug + " " + options, 1);
         assertThat(report).containsPattern("\n" + promise + " +BROKEN");
     }
 

@@ -14,7 +14,17 @@ public enum PlantedBug {
     /** A new leader does not look whether a write that is sent again was already applied. */
     APPLY_RESENT_WRITES,
     /** A query that asks for the latest cut gets the newest one at hand. */
-    LATEST_DOES_NOT_WAIT;
+    LATEST_DOES_NOT_WAIT,
+    /** A query shares any cut that another on its node holds, however old. */
+    SHARE_HELD_CUT,
+    /** A cut is made every two seconds. */
+    RARE_CUTS,
+    /** A copy that starts passes over the writes that are only in its log. */
+    SKIP_LOG_ON_START,
+    /** A scan fails with the first copy that does not answer. */
+    NO_FAILOVER,
+    /** A write is acknowledged only once every group of its index has been heard from. */
+    WRITE_ASKS_EVERY_GROUP;
 
     private static final String PLANTED =
             System.getProperty("cutline.plantedBug", "").replace('-', '_');

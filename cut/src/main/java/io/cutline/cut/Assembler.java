@@ -5,6 +5,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
@@ -83,7 +84,7 @@ final class Assembler {
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > ROUND_LIMIT.toNanos());
-        if (ticks++ % 2 == 0) {
+        if (ticks++ % (PlantedBug.RARE_CUTS.isPlanted() ? 40 : 2) == 0) {
             rounds.addLast(new Round(now));
         }
         clocks.keySet().retainAll(state.nodes().keySet());

@@ -64,6 +64,9 @@ final class CutBoard implements Cuts {
     private Optional<DatedCut> find(Waiter waiter) {
         Wanted wanted = waiter.wanted();
         boolean latest = wanted.latest() && !PlantedBug.LATEST_DOES_NOT_WAIT.isPlanted();
+        if (PlantedBug.SHARE_HELD_CUT.isPlanted() && !latest && !leases.isEmpty()) {
+            return Optional.of(inUse().getFirst());
+        }
         return newestCovering(wanted.indices())
                 .filter(_ -> withLostWrites(wanted).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
