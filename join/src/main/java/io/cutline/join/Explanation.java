@@ -6,6 +6,7 @@ import io.cutline.core.expr.ExprPrinter;
 import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.KeyCosts;
+import io.cutline.join.strategy.Shortlist;
 import io.cutline.join.strategy.Split;
 import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Fragment;
@@ -62,6 +63,7 @@ final class Explanation {
                 lines.add(indent + "Rows of stage " + (replay.table() + 1));
                 yield tableColumns.get(replay.table());
             }
+            case Shortlist shortlist -> shortlist(shortlist, indent);
             case Flow.Union union -> {
                 lines.add(indent + "Union of:");
                 List<List<String>> inputs = new ArrayList<>();
@@ -73,6 +75,23 @@ final class Explanation {
         split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
         split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
         return text.columns();
+    }
+
+    private List<String> shortlist(Shortlist shortlist, String indent) {
+        List<String> tries = shortlist.tries().stream()
+                .map(next -> format("%,d rows%s", next.rows(), next.sifted() ? " that pass a filter" : ""))
+                .toList();
+        lines.add(format(
+                "%sShortlist: the best of stage %d, trying %s",
+                indent, shortlist.table() + 1, String.join(", then ", tries)));
+        for (Shortlist.Sketch sketch : shortlist.sketches()) {
+            lines.add(format("%s  Filter of about %,d keys:", indent, sketch.expectedKeys()));
+            flow(sketch.hashes(), indent + "    ");
+        }
+        lines.add(indent + "  Each try:");
+        flow(shortlist.joined(), indent + "    ");
+        lines.add(indent + "  If none gives enough rows:");
+        return flow(shortlist.whole(), indent + "    ");
     }
 
     private List<String> scan(Flow.Scan scan, Split split, String indent) {

@@ -10,6 +10,7 @@ import io.cutline.join.operator.Table;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Division;
 import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.Shortlist;
 import io.cutline.join.strategy.Strategy;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,13 @@ final class Flows {
         }
     }
 
+    /** Runs a flow with these rows as one of its tables. */
+    void runWith(int table, Filling rows, Flow flow, Sink out) {
+        filled.put(table, rows);
+        run(flow, out);
+        filled.remove(table);
+    }
+
     private void runDivided(Division division, Sink out) {
         Sink merge = context.open(division.merge(), out);
         Branch results = new Branch(merge);
@@ -58,7 +66,7 @@ final class Flows {
         if (barren >= 0) {
             context.open(steps.subList(barren, steps.size()), out).finish();
         } else if (flow.source() instanceof Flow.Scan scan) {
-            scans.run(scan, steps, context, out);
+            scans.run(scan, List.of(), steps, context, out);
         } else {
             Sink sink = context.open(steps, out);
             feed(flow.source(), sink);
@@ -86,6 +94,11 @@ final class Flows {
                 Branch branch = new Branch(sink);
                 for (int i = 0; i < union.inputs().size() && branch.wanted(); i++) {
                     run(union.inputs().get(i), branch);
+                }
+            }
+            case Shortlist shortlist -> {
+                if (!new ShortlistRun(shortlist, strategy, this, scans, context).answer(sink)) {
+                    run(shortlist.whole(), new Branch(sink));
                 }
             }
             case Flow.Scan _ -> throw new IllegalArgumentException("a scan takes its steps with it");

@@ -35,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
 final class Scans {
@@ -66,7 +67,8 @@ final class Scans {
 
     Strategy plan() {
         long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
-        return Planner.plan(query.plan(), new Binding(query.params(), nowMicros), this::estimate);
+        boolean alwaysFilter = query.keyTravel() == Engine.KeyTravel.FILTER;
+        return Planner.plan(query.plan(), new Binding(query.params(), nowMicros), this::estimate, alwaysFilter);
     }
 
     /** Counts on this node's own copies, which takes no round trip. Only a node that has none asks another. */
@@ -88,8 +90,12 @@ final class Scans {
         return new Estimate(sample.matches() * scale + (scale - 1) / 2, sample.documents() * scale);
     }
 
-    /** Runs a scan and the steps after it, each where it is cheapest, and finishes the sink. */
-    void run(Flow.Scan scan, List<Step> steps, Context context, Sink out) {
+    /**
+     * Runs a scan and the steps after it, each where it is cheapest, and finishes the sink.
+     *
+     * @param sieves that its rows must pass, beside those of its keys
+     */
+    void run(Flow.Scan scan, List<ScanSpec.Sieve> sieves, List<Step> steps, Context context, Sink out) {
         IndexInfo index = query.indices().get(scan.index());
         IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
         IntPredicate sendable =
@@ -107,7 +113,9 @@ final class Scans {
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(
                     index,
-                    scan.spec().withSieves(keys.sieves()),
+                    scan.spec()
+                            .withSieves(Stream.concat(sieves.stream(), keys.sieves().stream())
+                                    .toList()),
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);

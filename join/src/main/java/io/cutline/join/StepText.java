@@ -38,6 +38,7 @@ final class StepText {
                 columns = project.columns().stream().map(this::name).toList();
                 yield "project " + (columns.isEmpty() ? "no column" : String.join(", ", columns));
             }
+            case Step.Hash _ -> "hash " + columns.getFirst();
             case Step.Probe probe -> join(probe);
             case Step.Aggregate aggregate -> aggregate(aggregate);
             case Step.Sort sort ->

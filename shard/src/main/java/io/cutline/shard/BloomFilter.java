@@ -54,6 +54,11 @@ public final class BloomFilter {
         // Hashing first leaves a loop that does nothing but touch the filter, so that its cache misses overlap.
         long[] hashes = new long[values.size()];
         Values.hashInto(values, hashes);
+        addHashes(hashes);
+    }
+
+    /** @param hashes of values, as {@link Values#hash} gives them */
+    public void addHashes(long[] hashes) {
         for (long hash : hashes) {
             int block = blockOf(hash);
             for (int i = 0; i < BLOCK_WORDS; i++) {

@@ -22,7 +22,8 @@ public record RowOrder(List<SortKey> keys) {
         return 0;
     }
 
-    private static int compare(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
+    /** Compares two values under a key, whose column is ignored. */
+    public static int compare(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
         boolean leftNull = left.isNull(leftRow);
         boolean rightNull = right.isNull(rightRow);
         if (leftNull || rightNull) {

@@ -32,6 +32,7 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
             sink = switch (step) {
                 case Step.Filter filter -> new Filtering(filter, sink);
                 case Step.Project project -> new Projecting(project, sink);
+                case Step.Hash _ -> new Hashing(sink);
                 case Step.Probe probe ->
                     switch (tables.apply(probe.table())) {
                         case JoinTable table -> new Joining(probe, table, this, sink);

@@ -16,6 +16,9 @@ public sealed interface Step {
 
     record Project(List<Expr> columns) implements Step {}
 
+    /** Replaces its one column by that column's hashes. */
+    record Hash() implements Step {}
+
     /** Joins its input to a table. The output and the residual have the left's columns first, whichever side that is. */
     record Probe(
             int table, boolean tableIsLeft, Plan.Join.Kind kind, List<Type> types, List<Integer> keys, Expr residual)

@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** Rows from a source, passed through steps. */
 public record Flow(Source source, List<Step> steps) {
-    public sealed interface Source {}
+    public sealed interface Source permits Scan, Values, Union, Replay, Shortlist {}
 
     /**
      * @param keys filters that may be left out, since the joins that they come from compare the real keys

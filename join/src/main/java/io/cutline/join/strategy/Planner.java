@@ -24,21 +24,24 @@ public final class Planner {
 
     private final Binding binding;
     private final Estimates estimates;
+    private final Shortlisting shortlisting;
     private final List<Strategy.Table> tables = new ArrayList<>();
     private final List<Integer> sharedTables = new ArrayList<>();
 
-    private Planner(Binding binding, Counts counts) {
+    private Planner(Binding binding, Counts counts, boolean alwaysFilter) {
         this.binding = binding;
         estimates = new Estimates(binding, counts);
+        shortlisting = new Shortlisting(this, estimates, alwaysFilter);
     }
 
-    public static Strategy plan(Plan plan, Binding binding, Counts counts) {
-        Planner planner = new Planner(binding, counts);
+    /** @param alwaysFilter whether keys are to travel as filters, whatever that costs */
+    public static Strategy plan(Plan plan, Binding binding, Counts counts, boolean alwaysFilter) {
+        Planner planner = new Planner(binding, counts, alwaysFilter);
         Flow answer = planner.flow(plan, List.of());
         return new Strategy(planner.tables, answer);
     }
 
-    private Flow flow(Plan plan, List<Demand> demands) {
+    Flow flow(Plan plan, List<Demand> demands) {
         return switch (plan) {
             case Plan.Scan scan -> scan(scan, demands);
             case Plan.Values values -> new Flow(new Flow.Values(binding.bind(values)));
@@ -50,7 +53,7 @@ public final class Planner {
                                 project.columns().stream().map(binding::bind).toList()));
             case Plan.Join join -> join(join, Demand.toLeft(join, demands), Demand.toRight(join, demands));
             case Plan.Aggregate aggregate -> aggregate(aggregate, Demand.through(aggregate, demands));
-            case Plan.Sort sort -> sort(sort, demands);
+            case Plan.Sort sort -> shortlisting.standingIn(sort).orElseGet(() -> sort(sort, demands));
             case Plan.GroupLimit limit -> groupLimit(limit, Demand.through(limit, demands));
             case Plan.With with -> with(with);
             case Plan.Shared shared -> new Flow(new Flow.Replay(sharedTables.get(shared.id())));
@@ -131,7 +134,8 @@ public final class Planner {
         boolean limited = limit.offset() > 0 || limit.count() < Step.ALL;
         Flow flow = flow(sort.input(), limited ? List.of() : demands);
         if (!sort.keys().isEmpty()) {
-            flow = flow.then(new Step.Sort(sort.types(), sort.keys(), limit.end()));
+            Step.Sort step = new Step.Sort(sort.types(), sort.keys(), limit.end());
+            flow = shortlisting.improve(sort.input(), step, flow.then(step));
         }
         return limited ? flow.then(limit) : flow;
     }
@@ -155,7 +159,7 @@ public final class Planner {
         return flow(with.body(), List.of());
     }
 
-    private int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys, double expectedRows) {
+    int addTable(Flow flow, List<Type> types, List<JoinTable.Key> keys, double expectedRows) {
         tables.add(new Strategy.Table(flow, types, keys, expectedRows));
         return tables.size() - 1;
     }

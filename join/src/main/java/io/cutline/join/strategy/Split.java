@@ -59,7 +59,7 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
     }
 
     static boolean isLocal(Step step) {
-        return step instanceof Step.Filter || step instanceof Step.Project;
+        return step instanceof Step.Filter || step instanceof Step.Project || step instanceof Step.Hash;
     }
 
     private static boolean isSendable(Step step, IntPredicate broadcastable) {
