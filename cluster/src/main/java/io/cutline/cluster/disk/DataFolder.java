@@ -68,6 +68,7 @@ public final class DataFolder implements AutoCloseable {
         for (String name : List.of("groups", "damaged", "trash")) {
             Files.createDirectories(root.resolve(name));
         }
+        syncAncestors();
         Optional<Identity> identity = identity();
         if (identity.isEmpty()) {
             if (!groups().isEmpty()) {
@@ -79,6 +80,16 @@ public final class DataFolder implements AutoCloseable {
         }
         for (Path left : children(root.resolve("trash"))) {
             IOUtils.rm(left);
+        }
+    }
+
+    /** Any of these names may have been made a moment ago, and a power cut that took one would take all below it. */
+    private void syncAncestors() throws IOException {
+        for (Path folder = root.toRealPath(); folder != null; folder = folder.getParent()) {
+            // A folder that this user cannot both read and change is not one that it has added a name to.
+            if (Files.isReadable(folder) && Files.isWritable(folder)) {
+                IOUtils.fsync(folder, true);
+            }
         }
     }
 

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +70,22 @@ class DataFolderTest {
             copy.delete();
             assertThat(folder.groups()).isEmpty();
         }
+    }
+
+    @Test
+    void theNamesThatLeadToANewFolderAreSynced() throws IOException {
+        Path parent = root.toRealPath().resolve("new");
+        Path events = root.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            DataFolder.open(parent.resolve("data"), "b").close();
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events))
+                .filteredOn(event -> event.hasField("path"))
+                .extracting(event -> event.getString("path"))
+                .contains(parent.toString(), parent.getParent().toString());
     }
 
     private void assertRefused(String node, String why) {
