@@ -71,7 +71,7 @@ final class Assembler {
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.bulletin = bulletin;
-        this.ledger = Ledger.read(bulletin.current());
+        this.ledger = Ledger.read(bulletin.current()).resumedIn(term);
         this.catalogCaughtUp = catalog.sync();
         this.publishedInstant = scheduler.nanoTime();
     }

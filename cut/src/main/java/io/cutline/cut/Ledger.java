@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -20,8 +21,17 @@ import java.util.stream.IntStream;
 record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
 
+    /** Enough for three thousand years. */
+    private static final long IDS_BETWEEN_LOSSES = 1_000_000_000_000L;
+
     static Ledger read(byte[] posted) {
         return posted.length == 0 ? new Ledger(0, Map.of()) : BYTES.decode(posted);
+    }
+
+    /** An accepted loss of metadata may have set this ledger back. The term shows it, and ids go on above any that were lost. */
+    Ledger resumedIn(long term) {
+        long losses = term / RaftCopy.TERMS_SKIPPED_BY_FORCE;
+        return new Ledger(Math.max(lastId, losses * IDS_BETWEEN_LOSSES), highest);
     }
 
     byte[] toBytes() {

@@ -3,6 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.cluster.raft.RaftCopy;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -127,6 +128,17 @@ class CutServiceTest {
         world.state = world.state.withIndex(world.state.requireIndex("b").inNextEpoch());
         assertThat(acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(1)).ageMillis())
                 .isLessThan(400);
+    }
+
+    @Test
+    void idsGoOnRisingAfterALossOfMetadata() {
+        world.sim.run(Duration.ofMinutes(1));
+        long before = acquire(world.wanted(false, "a"), Duration.ZERO).cut().id();
+        world.start("n0");
+        world.metadata.force(1, RaftCopy.TERMS_SKIPPED_BY_FORCE);
+        world.metadata.elect("n0", "n1");
+        assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(2)).cut().id())
+                .isGreaterThan(before);
     }
 
     private void assertOnlyBIsRefused() {

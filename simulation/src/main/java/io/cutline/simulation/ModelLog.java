@@ -46,6 +46,12 @@ public final class ModelLog<T> {
         return copy;
     }
 
+    /** As when an operator forces a copy that lags to go on: the later entries are lost, and terms are skipped. */
+    public void force(int entriesKept, long termsSkipped) {
+        committed.subList(entriesKept, committed.size()).clear();
+        term += termsSkipped;
+    }
+
     /** The third member hears nothing of this election. */
     public void elect(String candidate, String voter) {
         long won = ++term;

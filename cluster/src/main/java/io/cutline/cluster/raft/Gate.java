@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * Decides what one copy may do in its group. Nothing here is stored: each start begins in doubt.
+ * Decides what one copy may do in its group. Only the term of its last pledge is stored: each start begins in doubt.
  *
  * <pre>
  * Doubtful ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
@@ -74,7 +74,6 @@ final class Gate {
     private final LongSupplier nonces;
     private volatile Standing standing;
     private long nonce;
-    private long pledgedTerm;
 
     /** @param preferred whether this copy should win a roll call among equal logs */
     Gate(String self, boolean preferred, LogView log, LongSupplier nonces) {
@@ -160,7 +159,7 @@ final class Gate {
 
     synchronized Report report() {
         Merit merit = new Merit(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
-        return new Report(Math.max(log.term(), pledgedTerm), isTrusted(), isLeading(), log.voters(), merit);
+        return new Report(Math.max(log.term(), log.pledgedTerm()), isTrusted(), isLeading(), log.voters(), merit);
     }
 
     private boolean isLeading() {
@@ -174,7 +173,8 @@ final class Gate {
         if (report.leading() || report.term() >= term || last.compareTo(best) > 0) {
             return Optional.empty();
         }
-        pledgedTerm = term;
+        // If the winner loses its disk and gets it back later, no other log may have used its term meanwhile.
+        log.storePledge(term);
         doubt();
         return Optional.of(new Pledge(nonce, last));
     }

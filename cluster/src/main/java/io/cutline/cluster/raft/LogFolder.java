@@ -2,6 +2,7 @@ package io.cutline.cluster.raft;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,6 +32,8 @@ final class LogFolder {
     private final Path voteFile;
     private final Path configurationFile;
     private final Path votersFile;
+    private final Path pledgeFile;
+    private volatile long pledgedTerm;
     private String[] syncedNames = {};
 
     LogFolder(Path root, UUID group) {
@@ -39,6 +42,7 @@ final class LogFolder {
         voteFile = current.resolve("raft-meta");
         configurationFile = current.resolve("raft-meta.conf");
         votersFile = root.resolve("voters");
+        pledgeFile = root.resolve("pledge");
     }
 
     Path root() {
@@ -73,6 +77,7 @@ final class LogFolder {
             format(durable);
         }
         restoreConfiguration();
+        pledgedTerm = CheckedFile.read(pledgeFile, Long.class).orElse(0L);
         List<Machine.Position> entries = readLog();
         if (!entries.isEmpty() && entries.getFirst().index() > durable.index() + 1) {
             throw corrupt("the log begins at " + entries.getFirst() + ", but the state ends at " + durable, null);
@@ -156,8 +161,22 @@ final class LogFolder {
         }
     }
 
-    private void writeTerm(long term) throws IOException {
+    void writeTerm(long term) throws IOException {
         CheckedFile.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+    }
+
+    long pledgedTerm() {
+        return pledgedTerm;
+    }
+
+    /** To a file of our own, so this may be called while Ratis runs. */
+    void writePledge(long term) {
+        try {
+            CheckedFile.write(pledgeFile, Long.class, term);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        pledgedTerm = term;
     }
 
     /** The last applied entry that names the voters. */

@@ -7,6 +7,12 @@ import java.util.concurrent.CompletableFuture;
 interface LogView {
     long term();
 
+    /** The last term given to {@link #storePledge} on this disk, or 0. */
+    long pledgedTerm();
+
+    /** Returns once it is durable. */
+    void storePledge(long term);
+
     /** The end of the log. Asked only between two incoming messages. */
     Machine.Position last();
 

@@ -6,6 +6,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** This node's member of one Raft group. Thread-safe, and only {@link #close} blocks. */
 public interface RaftCopy extends LeaderLog, AutoCloseable {
+    /**
+     * What {@link #forceMembers} adds to the term. It is more than the lost members can have gone through, so nothing that
+     * is named after one of their terms is named again.
+     */
+    long TERMS_SKIPPED_BY_FORCE = 1_000_000;
+
     enum Role {
         /** Started, and not yet known to hold what it once promised. It neither votes nor answers. */
         DOUBTFUL,

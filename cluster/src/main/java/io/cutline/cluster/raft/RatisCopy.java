@@ -201,7 +201,10 @@ final class RatisCopy implements RaftCopy, LogView {
                                         .map(RaftPeer::getRaftPeerProto)
                                         .toList()))
                         .build();
-                restart(() -> wiring.folder().writeConfiguration(configuration));
+                restart(() -> {
+                    folder().writeTerm(term() + TERMS_SKIPPED_BY_FORCE);
+                    folder().writeConfiguration(configuration);
+                });
                 rollCall.trustVoters();
                 wiring.gate().reset();
             }
@@ -312,6 +315,16 @@ final class RatisCopy implements RaftCopy, LogView {
     @Override
     public long term() {
         return run.term();
+    }
+
+    @Override
+    public long pledgedTerm() {
+        return folder().pledgedTerm();
+    }
+
+    @Override
+    public void storePledge(long term) {
+        folder().writePledge(term);
     }
 
     @Override

@@ -36,6 +36,10 @@ final class RollCall {
     static final Rpc<Claim, Answer> PLEDGE = Rpc.of("raft.pledge", Rpc.Lane.CONTROL, Claim.class, Answer.class);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** A pledge is synced, by all of a node's groups at once after a power cut, and a retry has to sync again. */
+    private static final Duration PLEDGE_TIMEOUT = Duration.ofSeconds(5);
+
     private static final long SHORTEST_PAUSE_MILLIS = 20;
     private static final long LONGEST_PAUSE_MILLIS = 400;
     /** Long enough for the chosen copy to take office, before it would call the roll again. */
@@ -160,7 +164,7 @@ final class RollCall {
 
     private CompletableFuture<Gate.Pledge> pledge(String node, Claim claim) {
         return transport
-                .call(node, PLEDGE, claim, TIMEOUT)
+                .call(node, PLEDGE, claim, PLEDGE_TIMEOUT)
                 .thenApply(answer -> answer.pledge().orElseThrow());
     }
 

@@ -34,6 +34,11 @@ class DoubtSimulationTest {
         Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
     }
 
+    @Test
+    void aDiskThatWonARollCallIsLostAndFoundAgain() {
+        Seeds.run(20, seed -> assertThat(new FoundDiskStory(seed).run()).isEmpty());
+    }
+
     @ParameterizedTest
     @EnumSource(
             names = {

@@ -32,7 +32,7 @@ class DoubtStory implements ModelRaft.Owner {
     final Map<String, ModelRaft> copies = new TreeMap<>();
     private final Map<String, Integer> committedAtStart = new TreeMap<>();
     final List<Entry> committed = new ArrayList<>();
-    private final List<String> violations = new ArrayList<>();
+    final List<String> violations = new ArrayList<>();
     private final TreeSet<Long> ledTerms = new TreeSet<>();
 
     DoubtStory(long seed, Bug bug, int voters) {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -205,6 +207,27 @@ class DoubtfulDiskTest {
             assertThat(group.leader().self()).isEqualTo("d");
             group.assertWhole();
             assertThat(group.node("c").copy.status().members()).containsExactly("a", "c", "d");
+        }
+    }
+
+    @Test
+    void aPledgeOutlivesARestart() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("a", "b", "c");
+            group.start("a");
+            RollCall.Claim claim = new RollCall.Claim(group.id(), 1000, new Machine.Position(999, 999));
+            Supplier<Optional<Gate.Pledge>> pledge = () -> ((RatisCopy) group.node("a").copy)
+                    .inbox()
+                    .pledge(claim)
+                    .join()
+                    .pledge();
+            assertThat(pledge.get()).isPresent();
+            group.stop("a");
+            group.start("a");
+            assertThat(pledge.get()).isEmpty();
+            group.start("b", "c");
+            group.assertWhole();
         }
     }
 }

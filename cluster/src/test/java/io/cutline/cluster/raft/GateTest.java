@@ -13,9 +13,20 @@ class GateTest {
     private static final Machine.Position LAST = new Machine.Position(3, 7);
 
     private final AtomicLong applied = new AtomicLong(-1);
-    private final Gate gate = new Gate("b", false, new Follower(applied), new AtomicLong()::incrementAndGet);
+    private final Gate gate =
+            new Gate("b", false, new Follower(applied, new AtomicLong()), new AtomicLong()::incrementAndGet);
 
-    private record Follower(AtomicLong applied) implements LogView {
+    private record Follower(AtomicLong applied, AtomicLong pledged) implements LogView {
+        @Override
+        public long pledgedTerm() {
+            return pledged.get();
+        }
+
+        @Override
+        public void storePledge(long term) {
+            pledged.set(term);
+        }
+
         @Override
         public long term() {
             return LAST.term();

@@ -133,6 +133,7 @@ class MembershipTest {
             group.stop("a", "b");
             group.node("c").copy.forceMembers(List.of("c")).join();
             group.assertWhole();
+            assertThat(group.leader().term()).isGreaterThan(RaftCopy.TERMS_SKIPPED_BY_FORCE);
             group.stop("c");
             group.start("c");
             group.start("d", List.of("c"));

@@ -66,6 +66,7 @@ final class ModelRaft implements LogView {
     /** Everything is synced at once. Losing it is a separate fault. */
     static final class Disk {
         long term;
+        long pledgedTerm;
         String vote = "";
         final List<Entry> log = new ArrayList<>();
 
@@ -81,6 +82,7 @@ final class ModelRaft implements LogView {
         Disk copy() {
             Disk copy = new Disk();
             copy.term = term;
+            copy.pledgedTerm = pledgedTerm;
             copy.vote = vote;
             copy.log.addAll(log);
             return copy;
@@ -465,6 +467,16 @@ final class ModelRaft implements LogView {
     @Override
     public long term() {
         return disk.term;
+    }
+
+    @Override
+    public long pledgedTerm() {
+        return disk.pledgedTerm;
+    }
+
+    @Override
+    public void storePledge(long term) {
+        disk.pledgedTerm = term;
     }
 
     @Override
