@@ -2,16 +2,21 @@ package io.cutline.cluster;
 
 import static io.cutline.cluster.TestCluster.PATIENCE;
 import static io.cutline.cluster.TestCluster.eventually;
+import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -145,6 +150,58 @@ class FormingTest {
             cluster.crash(0);
             cluster.restoreDisk(0, stillTheOnlyVoter);
             cluster.start(0).awaitHealth(Health.Status.YELLOW);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDiskFromItsTimeAloneWaitsForTheOtherSeeds() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 20);
+            cluster.stop(0);
+            Path fromItsTimeAlone = cluster.copyDisk(0);
+            cluster.seeds(3);
+            cluster.start(0, 1, 2).awaitGreen();
+            cluster.write("a", 20);
+
+            cluster.crash(0, 1, 2);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.start(0);
+            throughout().until(() -> !cluster.node(0).joined().isDone());
+
+            cluster.start(1, 2).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void amongThreeNodesAWriteWaitsForASecondCopy() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.admin().drain("n1", true).join();
+            cluster.admin().drain("n2", true).join();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 20);
+            GroupInfo group = cluster.groups("a").getFirst();
+            List<Path> obstacles =
+                    List.of(Files.createFile(cluster.folder(1, group)), Files.createFile(cluster.folder(2, group)));
+            cluster.admin().drain("n1", false).join();
+            cluster.admin().drain("n2", false).join();
+
+            CompletableFuture<Void> write =
+                    CompletableFuture.runAsync(() -> cluster.write("a", 20), Thread::startVirtualThread);
+            throughout().until(() -> !write.isDone());
+            assertThat(cluster.count("a")).isEqualTo(20);
+            IOUtils.rm(obstacles.toArray(Path[]::new));
+            assertThat(write).succeedsWithin(PATIENCE);
+
+            cluster.crash(0, 1, 2);
+            cluster.wipe(0);
+            cluster.start(0, 1, 2).awaitGreen();
             cluster.assertNothingLost("a");
         }
     }

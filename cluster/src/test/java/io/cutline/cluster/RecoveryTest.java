@@ -2,6 +2,7 @@ package io.cutline.cluster;
 
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.number;
+import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
@@ -129,6 +130,34 @@ class RecoveryTest {
             flipAByte(rotten);
             eventually().until(() -> Files.notExists(witness));
             cluster.awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDamagedCopyThatGivesWayToALaggingOneWaitsForTheThird() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            GroupInfo group = cluster.groups("a").getFirst();
+            int damaged = number(group.members().get(0));
+            int away = number(group.members().get(1));
+            int lagging = number(group.members().get(2));
+            cluster.write("a", 100);
+            cluster.assertNothingLost("a");
+            cluster.stop(lagging);
+            cluster.write("a", 100);
+            cluster.node(damaged).data().checkpointNow();
+            cluster.crash(away);
+
+            Path witness = Files.createFile(cluster.folder(damaged, group).resolve("witness"));
+            flipAByte(largestShardFile(cluster.folder(damaged, group)));
+            cluster.start(lagging);
+            eventually().until(() -> Files.notExists(witness));
+            throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
+
+            cluster.start(away).awaitGreen();
             cluster.assertNothingLost("a");
         }
     }

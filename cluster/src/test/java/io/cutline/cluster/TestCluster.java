@@ -45,13 +45,18 @@ final class TestCluster implements AutoCloseable {
     private final ServerSocket reservation = reservePorts();
     private final Map<Integer, ClusterNode> running = new ConcurrentHashMap<>();
     private final Map<String, Long> acknowledged = new HashMap<>();
-    private final List<String> seeds;
+    private List<String> seeds;
     private Duration rebuildAfter = Duration.ofMinutes(10);
 
     /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. */
     TestCluster(Path root, int seeds) {
         this.root = root;
-        this.seeds = IntStream.range(0, seeds)
+        seeds(seeds);
+    }
+
+    /** For the nodes that start from now on. */
+    void seeds(int count) {
+        seeds = IntStream.range(0, count)
                 .mapToObj(node -> "localhost:" + port(node))
                 .toList();
     }
@@ -69,6 +74,11 @@ final class TestCluster implements AutoCloseable {
 
     static ConditionFactory eventually() {
         return await().atMost(PATIENCE);
+    }
+
+    /** For what must not happen: longer than a node takes to go on alone. */
+    static ConditionFactory throughout() {
+        return eventually().during(Duration.ofSeconds(4)).atMost(Duration.ofSeconds(20));
     }
 
     static String name(int node) {

@@ -51,6 +51,16 @@ class LauncherTest {
                 .untilAsserted(() ->
                         assertThat(rest.get("/_cat/shards?h=node,state").body()).isEqualTo("n1 STARTED\n"));
         rest.get("/kept/_doc/1").require();
+
+        // The founder, wiped and started first, must wait for the node that now has the document.
+        cutline("cluster", "stop", dir).require();
+        Files.move(cluster.dir().resolve("n0"), cluster.dir().resolve("lost"));
+        cutline("cluster", "start-node", dir, "n0").require();
+        await().during(Duration.ofSeconds(4))
+                .atMost(Duration.ofSeconds(30))
+                .until(() -> !Files.readString(cluster.dir().resolve("n0.log")).matches("(?s).*Founding.*Founding.*"));
+        cutline("cluster", "start", dir).require();
+        rest.get("/kept/_doc/1").require();
     }
 
     private static Program cutline(String... arguments) throws IOException {

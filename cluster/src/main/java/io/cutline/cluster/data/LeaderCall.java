@@ -61,7 +61,8 @@ final class LeaderCall {
 
     private void attempt() {
         Optional<Leader> leader = context.leaders().of(group.id());
-        if (placement().isEmpty()) {
+        Optional<GroupInfo> placement = placement();
+        if (placement.isEmpty()) {
             if (unansweredAfter.isEmpty()
                     && context.catalog().state().index(index.name()).isEmpty()) {
                 result.completeExceptionally(ErrorCode.INDEX_NOT_FOUND.error("no such index [", index.name(), "]"));
@@ -70,6 +71,9 @@ final class LeaderCall {
             }
         } else if (timeLeft().isNegative()) {
             giveUp(lastProblem);
+        } else if (operation instanceof GroupCalls.Operation.Apply
+                && context.catalog().state().awaitsSecondCopy(index, placement.get())) {
+            retry("it has one copy so far, and takes writes when it has two. Drain any node that is gone for good");
         } else if (leader.isPresent()) {
             send(leader.get());
         } else {

@@ -98,6 +98,10 @@ public final class Discovery implements AutoCloseable {
                 transport.learn(node.name(), node.transport());
             }
         }
+        if (seeds.size() == 1 && lastState.nodes().size() < 2 && state.nodes().size() >= 2) {
+            LOG.warn("The cluster has several nodes and one seed. If that seed returns with an empty or old disk while "
+                    + "the rest are down, it will go on without them. Give it their addresses too, in --seeds");
+        }
         lastState = state;
         thread.execute(() -> adopt(Roster.of(state)));
     }
@@ -149,19 +153,21 @@ public final class Discovery implements AutoCloseable {
                     transport.learn(peer.name(), peer.address());
                     peer.roster().ifPresent(this::adopt);
                 });
-        round.founding().filter(this::hasListenedEnough).ifPresent(founded -> {
+        round.founding().filter(founded -> hasListenedEnough(founded, round)).ifPresent(founded -> {
             LOG.info(
                     "Founding cluster {} with voters {}",
                     founded.cluster(),
                     founded.group().members());
             adopt(founded);
         });
-        checked = checked || roster.filter(this::hasListenedEnough).isPresent();
+        checked = checked
+                || roster.filter(known -> hasListenedEnough(known, round)).isPresent();
     }
 
-    private boolean hasListenedEnough(Roster known) {
+    /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
+    private boolean hasListenedEnough(Roster known, Round round) {
         return !known.group().members().equals(List.of(self.name()))
-                || thread.nanoTime() - startNanos > ALONE_AFTER.toNanos();
+                || (round.everySeedAnswered() && thread.nanoTime() - startNanos > ALONE_AFTER.toNanos());
     }
 
     private synchronized void adopt(Roster heard) {
@@ -201,7 +207,9 @@ public final class Discovery implements AutoCloseable {
             complainedNanos = thread.nanoTime();
             LOG.warn(
                     "Still waiting for {}. Seeds that do not answer: {}",
-                    roster.map(known -> "a leader among " + known.group().members())
+                    roster.map(known -> checked
+                                    ? "a leader among " + known.group().members()
+                                    : "every seed, since this disk may be from before the cluster grew")
                             .orElse("a cluster, which is founded only when every seed answers"),
                     IntStream.range(0, asked.size())
                             .filter(i -> answers.get(i).isEmpty())

@@ -62,7 +62,7 @@ record Round(Hello self, List<Optional<Hello>> seeds, List<Hello> others) {
      * seed might hold one. Of the seeds, the first by name founds, and the first few vote.
      */
     Optional<Roster> founding() {
-        if (cluster().isPresent() || !isSeed() || !seeds.stream().allMatch(Optional::isPresent)) {
+        if (cluster().isPresent() || !isSeed() || !everySeedAnswered()) {
             return Optional.empty();
         }
         NavigableMap<String, String> founders = new TreeMap<>();
@@ -76,6 +76,10 @@ record Round(Hello self, List<Optional<Hello>> seeds, List<Hello> others) {
         }
         return Optional.of(
                 new Roster(0, GroupInfo.unstarted(UUID.randomUUID(), 0, 0, List.copyOf(founders.keySet())), founders));
+    }
+
+    boolean everySeedAnswered() {
+        return seeds.stream().allMatch(Optional::isPresent);
     }
 
     private boolean isSeed() {

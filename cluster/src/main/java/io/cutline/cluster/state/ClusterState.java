@@ -43,6 +43,22 @@ public record ClusterState(
         return nodes.containsKey(node) && nodes.get(node).up();
     }
 
+    /**
+     * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
+     * members, up or not. After an accepted loss, the operator has chosen to go on with what is left.
+     */
+    public boolean awaitsSecondCopy(IndexInfo index, GroupInfo group) {
+        return group.members().size() == 1 && index.settings().replicas() > 0 && index.epoch() == 0 && staying() >= 3;
+    }
+
+    /** A founding voter counts, although it may not have been listed yet. */
+    private long staying() {
+        return Stream.concat(nodes.keySet().stream(), metadata.members().stream())
+                .distinct()
+                .filter(node -> !nodes.containsKey(node) || !nodes.get(node).draining())
+                .count();
+    }
+
     public Stream<GroupInfo> dataGroups() {
         return indices.values().stream().flatMap(index -> index.groups().stream());
     }

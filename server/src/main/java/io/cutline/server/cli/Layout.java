@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 /**
  * The contents of {@code cluster.json}.
  *
- * @param seeds the founders' transport addresses, which every node is given
+ * @param seeds the founders' transport addresses
  * @param basePort null for the default ports
  * @param heap null to size it from the machine
  */
@@ -42,6 +42,11 @@ record Layout(List<Member> nodes, List<String> seeds, Integer basePort, String h
                 address.apply(basePort == null ? DEFAULT_TRANSPORT_PORT + number : first + 2),
                 dir.resolve(name).toString(),
                 dir.resolve(name + ".log").toString());
+    }
+
+    /** Every node is given all as its seeds, so that a founder that has lost its disk waits for those added since. */
+    List<String> transports() {
+        return nodes.stream().map(Member::transport).toList();
     }
 
     Member node(String name) {

@@ -32,7 +32,7 @@ final class Processes {
                         "node",
                         "--name=" + node.name(),
                         "--data=" + node.data(),
-                        "--seeds=" + String.join(",", layout.seeds()),
+                        "--seeds=" + String.join(",", layout.transports()),
                         "--transport-port=" + Address.parse(node.transport()).port(),
                         "--http-port=" + Address.parse(node.http()).port(),
                         "--sql-port=" + Address.parse(node.sql()).port(),

@@ -1,0 +1,85 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** A new cluster lists its founders one by one. Here the leader lists another each time that it is asked for the state. */
+class FoundersTest {
+    private static final List<String> FOUNDERS = List.of("a", "b", "c");
+
+    private final Map<String, NodeInfo> listed = new TreeMap<>();
+    private final CompletableFuture<Command> submitted = new CompletableFuture<>();
+
+    private final class Leader implements Transport {
+        @Override
+        public String self() {
+            return "a";
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // A sync is answered with news.
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+            if (request instanceof MetadataMachine.Request change) {
+                submitted.complete(change.command());
+            }
+            return rpc.equals(MetadataCalls.SYNC)
+                    ? CompletableFuture.completedFuture((R) news())
+                    : new CompletableFuture<>();
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {}
+    }
+
+    /** The first state lists nobody. */
+    private synchronized MetadataCalls.News news() {
+        GroupInfo voters = new GroupInfo(new UUID(0, 1), 0, 0, FOUNDERS, FOUNDERS);
+        ClusterState state = new ClusterState(listed.size() + 1, listed, Map.of(), voters);
+        FOUNDERS.stream().skip(listed.size()).findFirst().ifPresent(name -> listed.put(name, node(name)));
+        return new MetadataCalls.Changed(Codec.of(ClusterState.class).encode(state));
+    }
+
+    private static NodeInfo node(String name) {
+        return new NodeInfo(name, "", "", "", true, false);
+    }
+
+    @Test
+    void anIndexThatIsAskedForMeanwhileGetsAllItsCopies() {
+        Transport leader = new Leader();
+        try (ThreadScheduler scheduler = new ThreadScheduler("metadata")) {
+            MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> FOUNDERS);
+            try (ClusterAdmin admin = new ClusterAdmin(
+                    client, Optional::empty, new CopyCalls(leader), new Documents(leader, scheduler, client))) {
+                client.start();
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> client.leader().isPresent());
+                admin.createIndex("orders", new IndexSettings(3, 2, 100), Mapping.EMPTY);
+                assertThat(submitted).succeedsWithin(Duration.ofMinutes(1));
+                assertThat(((Command.CreateIndex) submitted.join()).index().groups())
+                        .hasSize(3)
+                        .allMatch(group -> group.members().containsAll(FOUNDERS));
+            }
+        }
+    }
+}
