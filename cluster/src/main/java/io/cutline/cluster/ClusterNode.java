@@ -29,7 +29,6 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -65,10 +64,7 @@ public final class ClusterNode implements AutoCloseable {
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
         catalog = new MetadataClient(
-                self,
-                transport,
-                scheduler,
-                () -> discovery.roster().map(roster -> roster.group().hosts()).orElse(List.of()));
+                self, transport, scheduler, () -> discovery.roster().map(Roster::group));
         metadata = new MetadataService(transport, raft, scheduler, config.rebuildAfter(), new SecureRandom());
         data = own(new DataService(transport, catalog, raft, shardStore, config.data(), InstantSource.system()));
         documents = new Documents(transport, own(new ThreadScheduler("documents")), catalog);

@@ -205,4 +205,25 @@ class FormingTest {
             cluster.assertNothingLost("a");
         }
     }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aSoleSeedThatWentOnAloneFromAnOldDiskDoesNotTakeTheOthersWithIt() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.write("a", 20);
+            cluster.stop(0);
+            Path fromItsTimeAlone = cluster.copyDisk(0);
+            cluster.start(0, 1, 2).awaitGreen();
+            cluster.write("a", 20);
+
+            cluster.crash(0, 1, 2);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.start(0).awaitHealth(Health.Status.YELLOW);
+
+            cluster.start(1, 2).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
 }

@@ -171,7 +171,7 @@ public final class Discovery implements AutoCloseable {
     }
 
     private synchronized void adopt(Roster heard) {
-        if (closed || roster.filter(known -> known.version() >= heard.version()).isPresent()) {
+        if (closed || roster.filter(known -> !heard.isNewerThan(known)).isPresent()) {
             return;
         }
         try {

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * What a node must know to find its cluster's metadata. Of two rosters of one cluster, the higher version is the newer.
+ * What a node must know to find its cluster's metadata.
  *
  * @param version that of the state it was taken from, or 0 for the founder's
  * @param addresses of the group's hosts
@@ -19,6 +19,11 @@ public record Roster(long version, GroupInfo group, Map<String, String> addresse
                 .filter(state.nodes()::containsKey)
                 .forEach(host -> addresses.put(host, state.nodes().get(host).transport()));
         return new Roster(state.version(), state.metadata(), addresses);
+    }
+
+    /** The higher version is the newer, unless it was reached by a node that went on alone from an old disk. */
+    public boolean isNewerThan(Roster other) {
+        return group.hasOutgrown(other.group) || (version > other.version && !other.group.hasOutgrown(group));
     }
 
     public UUID cluster() {

@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
@@ -33,7 +34,7 @@ public final class MetadataClient implements Catalog {
     private final NodeInfo self;
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Supplier<List<String>> voters;
+    private final Supplier<Optional<GroupInfo>> voters;
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
@@ -42,8 +43,9 @@ public final class MetadataClient implements Catalog {
     private int nextCandidate;
     private int nameRefusals;
 
-    /** {@code voters} gives the nodes that may lead the metadata, as far as is known. */
-    public MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<List<String>> voters) {
+    /** {@code voters} gives the metadata's group, as far as is known. */
+    public MetadataClient(
+            NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
         this.self = self;
         this.transport = transport;
         this.scheduler = scheduler;
@@ -145,7 +147,7 @@ public final class MetadataClient implements Catalog {
     }
 
     private void poll() {
-        List<String> candidates = voters.get();
+        List<String> candidates = voters.get().map(GroupInfo::hosts).orElse(List.of());
         if (candidates.isEmpty()) {
             scheduler.schedule(RETRY_PAUSE, this::poll);
             return;
@@ -183,6 +185,10 @@ public final class MetadataClient implements Catalog {
 
     private void adopt(ClusterState next) {
         if (next.version() > state.version()) {
+            // On such a leader's word, this node would delete the copies that it has been given since.
+            if (voters.get().filter(known -> known.hasOutgrown(next.metadata())).isPresent()) {
+                throw ErrorCode.UNAVAILABLE.error("the node asked leads alone, from before the cluster grew");
+            }
             state = next;
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());

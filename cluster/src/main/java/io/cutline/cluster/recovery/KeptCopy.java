@@ -170,20 +170,18 @@ final class KeptCopy {
 
     private void tend(OpenCopy copy) throws IOException, InterruptedException {
         Steward steward = new Steward(copy, orders, context);
+        List<String> self = List.of(context.self());
         while (orders.current() instanceof Orders.Keep(Assignment assignment)) {
             GroupInfo group = assignment.group();
-            if (predatesRescue(group)) {
+            boolean logIsAlone = copy.raft().status().members().equals(self);
+            if (predatesRescue(group) || (logIsAlone && isOutgrown(group))) {
                 return;
             }
             copy.throwIfFailed();
             copy.sampleCommitIndex();
             copy.raft().expectMembers(group.members(), group.target());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
-            List<String> self = List.of(context.self());
-            folder.set(
-                    Mark.ALONE,
-                    group.members().equals(self)
-                            && copy.raft().status().members().equals(self));
+            folder.set(Mark.ALONE, logIsAlone && group.members().equals(self));
             if (!damaged && copy.isVoter(context.self())) {
                 markWhole();
                 folder.deleteAside();

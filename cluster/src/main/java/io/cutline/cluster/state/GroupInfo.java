@@ -53,6 +53,11 @@ public record GroupInfo(
                 .toList();
     }
 
+    /** Only a rescue takes a group back to one member. So if this holds, {@code other} is the older, whatever else it says. */
+    public boolean hasOutgrown(GroupInfo other) {
+        return members.size() > 1 && other.members.size() == 1 && rescue.number() >= other.rescue.number();
+    }
+
     public boolean moving() {
         return !abandoned.isEmpty() || members.size() != target.size() || !members.containsAll(target);
     }

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** A new cluster lists its founders one by one. Here the leader lists another each time that it is asked for the state. */
 class FoundersTest {
     private static final List<String> FOUNDERS = List.of("a", "b", "c");
+    private static final GroupInfo VOTERS = new GroupInfo(new UUID(0, 1), 0, 0, FOUNDERS, FOUNDERS);
 
     private final Map<String, NodeInfo> listed = new TreeMap<>();
     private final CompletableFuture<Command> submitted = new CompletableFuture<>();
@@ -54,8 +55,7 @@ class FoundersTest {
 
     /** The first state lists nobody. */
     private synchronized MetadataCalls.News news() {
-        GroupInfo voters = new GroupInfo(new UUID(0, 1), 0, 0, FOUNDERS, FOUNDERS);
-        ClusterState state = new ClusterState(listed.size() + 1, listed, Map.of(), voters);
+        ClusterState state = new ClusterState(listed.size() + 1, listed, Map.of(), VOTERS);
         FOUNDERS.stream().skip(listed.size()).findFirst().ifPresent(name -> listed.put(name, node(name)));
         return new MetadataCalls.Changed(Codec.of(ClusterState.class).encode(state));
     }
@@ -68,7 +68,7 @@ class FoundersTest {
     void anIndexThatIsAskedForMeanwhileGetsAllItsCopies() {
         Transport leader = new Leader();
         try (ThreadScheduler scheduler = new ThreadScheduler("metadata")) {
-            MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> FOUNDERS);
+            MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> Optional.of(VOTERS));
             try (ClusterAdmin admin = new ClusterAdmin(
                     client, Optional::empty, new CopyCalls(leader), new Documents(leader, scheduler, client))) {
                 client.start();
