@@ -55,7 +55,7 @@ I had argued that the first version was safe, and it passed every story on real 
 call chose term 5 again. Then an append from the first term 5 arrived, and two different entries had one term and index.
 That takes only one lost disk. Storing pledges would have mended this story, but not the one in which the disk with the
 pledge is old too. Naming the nonce in every append (8235df8) mends both, and costs a new leader one round trip. 12,000
-seeds then passed. The order of events is now a test of its own in `GateTest`.
+seeds then passed. (Pledges are now stored as well, for [another story](protocol-review.md#a-third-look).) The order of events is now a test of its own in `GateTest`.
 
 Five planted bugs must each be caught: no gate, a marker that is not committed, trust on admission, a roll call of a
 majority, and a doubtful copy that confirms a leader. At first two went uncaught in 5,000 seeds. One was planted so badly

@@ -44,6 +44,7 @@ without a leader, and a sole seed listens for 1.5 s before it founds. That cover
 It cannot cover this: all nodes down, the only seed wiped, and that seed started first. From where it stands that *is*
 a first start. It founds a new cluster, and the other nodes exit with "the data folder belongs to cluster ...", their
 files untouched. The cure is to wipe the seed again and start it last. The prevention is three seeds.
+What an old disk does in the same place is in [protocol-review.md](protocol-review.md#a-third-look).
 
 **A disk from the time when a group had one voter leads alone**, since the doubtful-copy rule has nobody to wait for.
 The same holds for an index that was created on one node. A copy therefore carries a mark, `alone`, which is removed

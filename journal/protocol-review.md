@@ -64,8 +64,8 @@ the story, which wrote to a leader that had resigned. The rest, and longer runs,
 
 Three of my own fixes were wrong, and the simulation said so. Members noted only at opening went stale, and a roll call
 then waited for a deleted copy. A newcomer that was not yet a voter blocked a roll call with a better log. And a newcomer
-that trailed a doubtful heir could not commit the marker which that heir needed. 5,000 seeds pass now. None of the four
-has a story on real Ratis, and the model's account of Ratis comes from reading it.
+that trailed a doubtful heir could not commit the marker which that heir needed. 5,000 seeds pass now. 10 and 11 have since
+got stories on real Ratis, in `HalfChangedTest`. 12 and 13 have none, and the model's account of Ratis comes from reading it.
 
 The fix of 10 has a price. If every copy restarts after a dead voter has been removed from the log, but before the
 metadata has recorded that, the group waits for that voter or for an operator, as it would have a moment earlier.
@@ -89,17 +89,44 @@ That was gone after 6695ab8, which had landed meanwhile and keeps a share's repo
 not trace it. Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
 each setting gave PostgreSQL's answers. Nothing is written during those queries, and no node fails.
 
+## A third look
+
+The first two left a list of risks that had been argued about and not run. Each now has a test, and those in the table were seen to
+fail without their fix. 15 and 17 were not on the list.
+
+| | history | harm | fix | test |
+| --- | --- | --- | --- | --- |
+| 14 | A founder returns with a disk from its time alone, or with none, while the others are down. | It led alone after 1.5 s on the old disk, even with the others among its seeds. And `cluster add-node` never made them seeds. | A lone voter waits for every seed. Local nodes get each other as seeds. | `FormingTest.aDiskFromItsTimeAlone…`, `LauncherTest` |
+| 15 | The same with the old disk and one seed, and then the others return. | They took its state for the cluster's, and **deleted their copies**: 20 of 40 documents were left. | Only a rescue takes a group back to one member, so they refuse such a state. The seed gives way when it hears their roster. | `FormingTest.aSoleSeedThatWentOn…` |
+| 16 | A copy wins a roll call, the power goes, and it returns without its disk. Later the disk is put back. | Nobody had stored the pledge, so the term was used twice, and logs that differed passed Raft's check. A committed entry was replaced in 20 seeds of 20. | The pledged term is synced. | `FoundDiskStory`, `DoubtfulDiskTest.aPledge…` |
+| 17 | Finding 10, on real Ratis. | A copy began calling the roll as it opened, a moment before its owner named the members. The model is told first, so it could not show this. The test stretches that moment. | No roll is called until then. | `HalfChangedTest.anOldDisk…` |
+| 18 | An index with replicas has one copy in a cluster of three, because it is older than the other nodes or they could take none. | Writes were acknowledged on one disk. | They wait for a second copy. | `FormingTest.amongThreeNodes…` |
+| 19 | An accepted loss of metadata sets the ledger back. | Cut ids were used again, and a node that had stayed up ignored the new cuts. | Forcing a group skips a million terms, and ids go on from a floor that the term gives. | `CutServiceTest.idsGoOn…`, `MembershipTest` |
+| 20 | The power goes soon after the data folder is made. | Its name was never synced. We did not lose one; the test only watches the syncs. | Opening syncs the folders above it. | `DataFolderTest` |
+
+`FoundersTest` now forces the race that 97007f2 fixed, in which an index was laid out before the founders were listed.
+
+Where there was a choice, all settled by argument:
+
+- **16.** The random simulation never drew this, since it takes a backup at one exact moment. The sync costs time when all of a
+  node's groups call the roll at once, and a retry would sync again, so a pledge gets 5 s and not 1.
+- **18.** Refusing to create such an index would miss the one that was made before the cluster grew. Placing a copy on a node
+  that is down would keep the group from starting, as its first roll call needs all. Two copies are enough for promise 5, since both must
+  sync each write. The price is a pause in writes when one node grows straight to three.
+- **19.** The count of rescues is in the metadata, but is recorded only after the forced group has a leader, which is already
+  publishing by then. The wall clock may step. The term changes in the same restart as the voters.
+
+**The scrubber loses nothing within the promises**, and is unchanged. A damaged copy gives up its log for a peer that may lag, but its
+blank successor is doubtful, so the group waits for the third copy (`RecoveryTest.aDamagedCopyThatGivesWay…`). A loss takes a
+second bad disk. Keeping the damaged copy until a peer had caught up would narrow that, and serve queries from damaged files for longer.
+
 ## Open
 
-These were not run:
-
-- A sole seed that returns with an empty disk, or one from its time alone, while every other node is down, cannot tell.
-- Accepting a loss of metadata can set the ledger back. Cut ids are then used again, and a node that stayed up ignores new
-  cuts until their ids pass the ones it holds, or those are ten minutes old.
-- A copy that the scrubber finds damaged gives up its log as well. That counts as the one lost disk.
-- A pledge is not stored. If a copy is wiped just after winning a roll call, its term can be chosen again, and a disk
-  copied in that very moment would hold a different entry under the same term and index.
-- The data folder's own name in its parent is never synced. A journalling file system commits it with the first sync inside.
+- A sole seed with an empty disk, started while every other node is down, has exactly the inputs of a first start, and a first
+  start must found a cluster. One with a disk from its time alone has those of a one-node cluster's restart. No protocol can tell
+  them apart, so what it acknowledges then is lost. Nodes warn of a single seed, and [the manual](../docs/operations.md) says what to do.
+  Finding 15 was run with the others down. With the others running but cut off from the seed, it was not.
+- Two accepted losses of metadata, of which the second is on a copy that missed the first, skip to the same terms and cut ids.
 
 ## Attacks that failed
 

@@ -33,7 +33,7 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
     /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
     Role role();
 
-    /** The recorded members, and where they are moving. A copy that has just started does not go by its log alone. */
+    /** The recorded members, and where they are moving. A copy that has just started calls no roll until it is told. */
     void expectMembers(List<String> members, List<String> target);
 
     /**

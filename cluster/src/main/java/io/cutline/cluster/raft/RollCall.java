@@ -58,7 +58,9 @@ final class RollCall {
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
     private volatile boolean stopped;
 
-    private volatile List<String> witnesses = List.of();
+    /** Absent until the owner has named the members. No roll is called before then. */
+    private volatile Optional<List<String>> witnesses = Optional.empty();
+
     private volatile boolean knowsVoters;
 
     RollCall(UUID group, Transport transport, Scheduler scheduler, LogView log, Gate gate, Admissions admissions) {
@@ -80,9 +82,10 @@ final class RollCall {
 
     /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
     void expect(List<String> members, List<String> target) {
-        witnesses = members.size() > 2
-                ? members
-                : Stream.concat(members.stream(), target.stream()).toList();
+        witnesses = Optional.of(
+                members.size() > 2
+                        ? members
+                        : Stream.concat(members.stream(), target.stream()).toList());
     }
 
     /** From now on, the log's own word on the voters is enough. */
@@ -98,7 +101,7 @@ final class RollCall {
             trustVoters();
         }
         Voters voters = log.voters();
-        boolean needed = log.leader().isEmpty() && voters.isEligible(transport.self());
+        boolean needed = witnesses.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
         CompletableFuture<Boolean> chosen = needed ? call(voters) : CompletableFuture.completedFuture(false);
         chosen.exceptionally(_ -> false)
                 .thenAccept(won -> scheduler.schedule(won ? INAUGURATION : pause(), this::tick));
@@ -113,7 +116,7 @@ final class RollCall {
     private CompletableFuture<Boolean> call(Voters voters) {
         Set<String> asked = new LinkedHashSet<>(voters.all());
         if (!knowsVoters) {
-            asked.addAll(witnesses);
+            asked.addAll(witnesses.orElseThrow());
         }
         return askAll(List.copyOf(asked), node -> transport.call(node, REPORT, group, TIMEOUT))
                 .thenCompose(reports -> shouldClaim(voters, reports)

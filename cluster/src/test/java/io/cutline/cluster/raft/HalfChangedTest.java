@@ -96,6 +96,63 @@ class HalfChangedTest {
         }
     }
 
+    @Test
+    void anOldDiskHoldsNoRollCallWithAFormerVoterThatIsJoiningAgain() throws IOException {
+        List<String> members = List.of("b", "c", "d");
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            backUp(group, "b");
+            group.start("c", "d");
+            group.leader("b").copy.changeMembers(members).join();
+            group.stop("a");
+            group.assertWhole();
+            group.stop("b", "c", "d");
+            group.wipe("a");
+            group.restore("b");
+
+            group.start("a", members);
+            TestGroup.Node old = group.open("b", members);
+            throughout().until(() -> group.currentLeader().isEmpty());
+            old.copy.expectMembers(members, List.of("a", "b", "c", "d"));
+            throughout().until(() -> group.currentLeader().isEmpty());
+
+            group.stop("a");
+            group.start("c", "d");
+            group.assertWhole();
+        }
+    }
+
+    /** One lost disk can leave the same logs, if the other voter never heard of the change. */
+    @Test
+    void twoOldVotersHoldNoRollCallWithoutTheirNewcomer() throws IOException {
+        List<String> members = List.of("a", "b");
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            backUp(group, "a", "b");
+            group.start("c");
+            group.leader().copy.changeMembers(THREE).join();
+            group.assertWhole();
+            group.stop("a", "b", "c");
+
+            for (String name : members) {
+                group.restore(name);
+                group.open(name, members).copy.expectMembers(members, THREE);
+            }
+            throughout().until(() -> group.currentLeader().isEmpty());
+
+            group.start("c");
+            group.assertWhole();
+        }
+    }
+
+    private static void backUp(TestGroup group, String... names) throws IOException {
+        group.assertWhole();
+        group.stop(names);
+        for (String name : names) {
+            group.backUp(name);
+        }
+        group.start(names);
+        group.assertWhole();
+    }
+
     private static void mend(TestGroup group) {
         group.beforeAppendTo = (_, _) -> {};
         group.heal();

@@ -135,7 +135,13 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
+    /** The copy goes by its log's word on who the voters are. */
     void start(String name, List<String> members) throws IOException {
+        open(name, members).copy.expectMembers(List.of(), List.of());
+    }
+
+    /** The copy has yet to be told whom to expect. */
+    Node open(String name, List<String> members) throws IOException {
         Node node = new Node(name);
         try {
             node.machine = new ListMachine(root.resolve(name).resolve("machine"));
@@ -150,6 +156,7 @@ final class TestGroup implements AutoCloseable {
             other.network.learn(name, "127.0.0.1:" + node.network.port());
             node.network.learn(other.self(), "127.0.0.1:" + other.network.port());
         }
+        return node;
     }
 
     void stop(String... names) {
