@@ -40,10 +40,13 @@ public final class BloomFilter {
 
     /** More keys than expected, or than the 45 million that fill its largest size, only let more strangers pass. */
     public BloomFilter(long expectedKeys) {
-        this(
-                new long
-                        [BLOCK_WORDS
-                                * Math.clamp(expectedKeys * BITS_PER_KEY / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS)]);
+        this(expectedKeys, BITS_PER_KEY);
+    }
+
+    /** With 8 bits a key, one stranger in thirty passes. */
+    public BloomFilter(long expectedKeys, int bitsPerKey) {
+        int blocks = Math.clamp(expectedKeys * bitsPerKey / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS);
+        words = new long[BLOCK_WORDS * blocks];
     }
 
     private BloomFilter(long[] words) {
@@ -60,10 +63,14 @@ public final class BloomFilter {
     /** @param hashes of values, as {@link Values#hash} gives them */
     public void addHashes(long[] hashes) {
         for (long hash : hashes) {
-            int block = blockOf(hash);
-            for (int i = 0; i < BLOCK_WORDS; i++) {
-                words[block + i] |= bits(hash, i);
-            }
+            add(hash);
+        }
+    }
+
+    public void add(long hash) {
+        int block = blockOf(hash);
+        for (int i = 0; i < BLOCK_WORDS; i++) {
+            words[block + i] |= bits(hash, i);
         }
     }
 
@@ -77,6 +84,21 @@ public final class BloomFilter {
             }
         }
         return true;
+    }
+
+    /** A bit for each of 64 hashes, as {@link #mayContain} would give it. Most are ruled out with no branch to mispredict. */
+    public long mayContainEach(long[] hashes) {
+        long passing = 0;
+        for (int i = 0; i < Long.SIZE; i++) {
+            long missing = bits(hashes[i], 0) & ~words[blockOf(hashes[i])];
+            passing |= ((missing - 1) & ~missing) >>> 63 << i;
+        }
+        for (long left = passing; left != 0; left &= left - 1) {
+            if (!mayContain(hashes[Long.numberOfTrailingZeros(left)])) {
+                passing ^= Long.lowestOneBit(left);
+            }
+        }
+        return passing;
     }
 
     public int sizeInBytes() {

@@ -49,23 +49,44 @@ public final class Dictionary {
      * all the values in a loop of its own, where the misses overlap.
      */
     public long[] findAll(Object[] wanted) {
+        int[] found = findEach(wanted);
+        long[] codes = new long[wanted.length];
+        int count = 0;
+        for (int code : found) {
+            codes[count] = code;
+            count += code == NONE ? 0 : 1;
+        }
+        return Arrays.copyOf(codes, count);
+    }
+
+    /** Writes what {@link #intern} gives for each value, from {@code offset} on. False once there is no room for one. */
+    public boolean internAll(String[] wanted, int[] codes, int offset) {
+        int[] found = findEach(wanted);
+        synchronized (this) {
+            for (int i = 0; i < wanted.length; i++) {
+                codes[offset + i] = found[i] == NONE ? add(wanted[i]) : found[i];
+                if (codes[offset + i] == NONE) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private int[] findEach(Object[] wanted) {
         int[] guesses = guess(wanted);
         String[] known = values;
         int[] lengths = new int[wanted.length];
         for (int i = 0; i < wanted.length; i++) {
             lengths[i] = guesses[i] == NONE ? NONE : known[guesses[i]].length();
         }
-        long[] codes = new long[wanted.length];
-        int count = 0;
         for (int i = 0; i < wanted.length; i++) {
-            if (guesses[i] != NONE) {
-                String value = (String) wanted[i];
-                codes[count] =
-                        lengths[i] == value.length() && value.equals(known[guesses[i]]) ? guesses[i] : find(value);
-                count += codes[count] == NONE ? 0 : 1;
+            String value = (String) wanted[i];
+            if (guesses[i] != NONE && !(lengths[i] == value.length() && value.equals(known[guesses[i]]))) {
+                guesses[i] = find(value);
             }
         }
-        return Arrays.copyOf(codes, count);
+        return guesses;
     }
 
     /** For each value, some code with its hash. {@link #NONE} only if the value is absent. */

@@ -2,10 +2,11 @@ package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Values;
+import io.cutline.shard.BloomFilter;
 import io.cutline.shard.Version;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
 import java.util.Optional;
@@ -25,16 +26,22 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.StringHelper;
 
 /** One Lucene segment, laid out as {@link SegmentLayout} says. A row's number is its Lucene document number. */
 public final class Segment extends Part {
     /** What seeking one term costs, in terms read in order. */
     private static final int SEEK_COST = 8;
 
+    private static final int FILTER_BITS_PER_ID = 8;
+    private static final int INTERNED_TOGETHER = 512;
+
     private final SegmentReader reader;
     private final int rows;
     private final Codes seqNos;
-    private final IdFilter idFilter;
+    /** Every write asks each segment for its id, and most lack it. */
+    private final BloomFilter idFilter;
+
     private final TermsEnum ids;
     private PostingsEnum idPostings;
 
@@ -44,7 +51,7 @@ public final class Segment extends Part {
         this.rows = Math.min(
                 reader.maxDoc(),
                 DocValues.getNumeric(reader, SegmentLayout.DELETED_AT).nextDoc());
-        this.idFilter = new IdFilter(reader.terms(SegmentLayout.ID));
+        this.idFilter = filterOf(reader.terms(SegmentLayout.ID));
         this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
@@ -94,7 +101,7 @@ public final class Segment extends Part {
 
     @Override
     public Newest newest(BytesRef id) throws IOException {
-        if (!idFilter.mayContain(id) || !ids.seekExact(id)) {
+        if (!idFilter.mayContain(hashOf(id)) || !ids.seekExact(id)) {
             return null;
         }
         idPostings = ids.postings(idPostings, PostingsEnum.NONE);
@@ -217,9 +224,12 @@ public final class Segment extends Part {
     private boolean loadKeywords(SortedDocValues values, Codes.Builder into) throws IOException {
         int[] codes = new int[values.getValueCount()];
         TermsEnum term = values.termsEnum();
-        for (int ordinal = 0; ordinal < codes.length; ordinal++) {
-            codes[ordinal] = into.dictionary().intern(term.next().utf8ToString());
-            if (codes[ordinal] == Dictionary.NONE) {
+        for (int from = 0; from < codes.length; from += INTERNED_TOGETHER) {
+            String[] keywords = new String[Math.min(INTERNED_TOGETHER, codes.length - from)];
+            for (int i = 0; i < keywords.length; i++) {
+                keywords[i] = term.next().utf8ToString();
+            }
+            if (!into.dictionary().internAll(keywords, codes, from)) {
                 return false;
             }
         }
@@ -231,6 +241,20 @@ public final class Segment extends Part {
             }
         }
         return true;
+    }
+
+    private static BloomFilter filterOf(Terms ids) throws IOException {
+        BloomFilter filter = new BloomFilter(ids.size(), FILTER_BITS_PER_ID);
+        TermsEnum each = ids.iterator();
+        for (BytesRef id = each.next(); id != null; id = each.next()) {
+            filter.add(hashOf(id));
+        }
+        return filter;
+    }
+
+    /** Not with the seed that routes ids, whose hashes are alike within a shard. */
+    private static long hashOf(BytesRef id) {
+        return Values.mix(StringHelper.murmurhash3_x86_32(id, 1));
     }
 
     private Version version(long seqNo, int doc) throws IOException {

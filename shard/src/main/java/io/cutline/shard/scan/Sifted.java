@@ -104,8 +104,12 @@ final class Sifted implements Condition {
         /** A bit for each entry, in whole words. The last few entries, and any that come later, are left to single tests. */
         private long[] testAll() {
             long[] bits = new long[dictionary.size() / Long.SIZE];
-            for (int code = 0; code < Long.SIZE * bits.length; code++) {
-                bits[code >>> 6] |= (test(code) ? 1L : 0) << code;
+            long[] hashes = new long[Long.SIZE];
+            for (int word = 0; word < bits.length; word++) {
+                for (int i = 0; i < Long.SIZE; i++) {
+                    hashes[i] = Values.mix(dictionary.hash(Long.SIZE * word + i));
+                }
+                bits[word] = filter.mayContainEach(hashes);
             }
             return bits;
         }
