@@ -104,8 +104,9 @@ final class Explanation {
                         format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
                 .orElse("");
         lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
-        scan.shards()
-                .ifPresent(some -> lines.add(format("%s  Only shards %d to %d", indent, some.from(), some.to() - 1)));
+        if (scan.extent().orElse(null) instanceof Flow.Shards(int from, int to)) {
+            lines.add(format("%s  Only shards %d to %d", indent, from, to - 1));
+        }
         if (!scan.spec().filter().equals(Expr.TRUE)) {
             lines.add(indent + "  Filter: " + ExprPrinter.print(scan.spec().filter(), names::get));
         }

@@ -7,6 +7,7 @@ import io.cutline.join.admission.Place;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Strategy;
+import io.cutline.join.worker.Cursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -90,6 +91,16 @@ final class QueryRun implements Execution {
     public void cancel(CutlineException reason) {
         handoff.fail(reason);
         control.cancel(reason);
+    }
+
+    /** Once it has given rows: see {@link Scans#windDown}. */
+    void windDown() {
+        attempt.scans.windDown();
+    }
+
+    /** Once its rows have ended: see {@link Scans#unread}. */
+    List<Cursor> unread() {
+        return attempt.scans.unread();
     }
 
     @Override

@@ -54,6 +54,8 @@ final class Scans {
     private final Memory memory;
     private final long mostBytesSent;
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
+    private volatile boolean windingDown;
+    private volatile List<Cursor> unread = List.of();
 
     /** @param frugal whether to send workers no table and no list of keys, but only filters */
     Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory, boolean frugal) {
@@ -82,7 +84,7 @@ final class Scans {
         if (sample.shards() == 0) {
             Fragment fragment = new Fragment(Fragment.Goal.SAMPLE, target, spec, List.of(), Map.of(), List.of());
             Gathering rows = new Gathering(memory);
-            drain(open(index, allShards(index).limit(SAMPLED_SHARDS), fragment, memory), rows);
+            drain(open(index, cursors(index, allShards(index).limit(SAMPLED_SHARDS)), fragment, memory), rows);
             sample = rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
         }
         double scale = (double) index.settings().shards() / sample.shards();
@@ -98,15 +100,17 @@ final class Scans {
     void run(Flow.Scan scan, List<ScanSpec.Sieve> sieves, List<Step> steps, Context context, Sink out) {
         IndexInfo index = query.indices().get(scan.index());
         IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
+        boolean resumable = scan.extent().orElse(null) instanceof Flow.Rest;
+        long mostBytes = resumable ? 0 : mostBytesSent;
         IntPredicate sendable =
-                table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytesSent;
+                table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytes;
         var choice = new KeyChoice(
                 scan,
                 context.tables(),
                 query.keyTravel(),
                 spec -> estimate(scan.index(), spec).rows());
         SentKeys keys = choice.choose(
-                Split.of(steps, sendable).joinedOnWorkers(), index.settings().maxTermsCount(), mostBytesSent);
+                Split.of(steps, sendable).joinedOnWorkers(), index.settings().maxTermsCount(), mostBytes);
         addSpilledKeys(scan, context, keys);
         Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)));
         Sink sink = context.open(split.onCoordinator(), out);
@@ -119,19 +123,30 @@ final class Scans {
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);
-            IntStream shards = scan.shards()
-                    .map(some -> IntStream.range(some.from(), some.to()))
-                    .orElseGet(() -> allShards(index));
-            FanOut fanOut = open(index, shards, fragment, held);
+            FanOut fanOut = open(index, cursors(index, scan), fragment, held);
             ScanReport report = new ScanReport(scan, split, keys, fanOut);
             reports.add(report);
             drain(fanOut, rows -> {
                 report.received(rows);
+                if (resumable && windingDown) {
+                    fanOut.windDown();
+                }
                 return context.emit(rows, sink);
             });
             report.ended();
+            unread = fanOut.unread();
         }
         sink.finish();
+    }
+
+    /** From any thread: makes a scan of a {@link Flow.Rest} end soon, with every row that it has read handed on. */
+    void windDown() {
+        windingDown = true;
+    }
+
+    /** What the last scan left unread because it was wound down. */
+    List<Cursor> unread() {
+        return unread;
     }
 
     private void addSpilledKeys(Flow.Scan scan, Context context, SentKeys keys) {
@@ -162,10 +177,10 @@ final class Scans {
         return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
     }
 
-    private FanOut open(IndexInfo index, IntStream shards, Fragment fragment, Memory held) {
+    private FanOut open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment);
         held.add(packed.size());
-        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors(index, shards), packed, fragment.shape());
+        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape());
         return coordinator.dispatcher().open(job, held);
     }
 
@@ -196,6 +211,14 @@ final class Scans {
 
     private static IntStream allShards(IndexInfo index) {
         return IntStream.range(0, index.settings().shards());
+    }
+
+    private List<Cursor> cursors(IndexInfo index, Flow.Scan scan) {
+        return switch (scan.extent().orElse(null)) {
+            case Flow.Shards(int from, int to) -> cursors(index, IntStream.range(from, to));
+            case Flow.Rest rest -> rest.cursors();
+            case null -> cursors(index, allShards(index));
+        };
     }
 
     private List<Cursor> cursors(IndexInfo index, IntStream shards) {

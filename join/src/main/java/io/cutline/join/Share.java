@@ -5,6 +5,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Codec;
 import io.cutline.join.strategy.Strategy;
+import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
 import io.cutline.join.worker.ScanReply;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One share of a {@link Division}, for another node to run. That node keeps nothing between calls and answers all or nothing,
- * so a share that is lost can be run again anywhere.
+ * so a share that is lost can be run again anywhere. One with many rows gives them in stints, each a call of its own.
  *
  * @param query whose indices and cut it reads
  * @param mostBytes of rows in the reply
@@ -22,38 +23,54 @@ import java.util.concurrent.CompletableFuture;
 record Share(Engine.Query query, Strategy strategy, long mostBytes) {
     static final Rpc<Share, Reply> RUN = Rpc.of("join.share", Rpc.Lane.BULK, Share.class, Reply.class);
 
-    /** @param rows a {@link ScanReply.Rows}, or empty if the node had no room for the work or the reply none for its result */
-    record Reply(Optional<Packed> rows, Execution.Stats stats, List<String> analysis) {}
+    /** Pages that are on their way when a stint ends still come, so it ends at this share of the most. */
+    private static final int STINT_SHARE = 4;
+
+    /**
+     * @param pages each a {@link ScanReply.Rows}. Empty if the node had no room for the work, or the reply none for its result
+     * @param unread where the share's next stint starts, if this one did not reach the end
+     */
+    record Reply(Optional<List<Packed>> pages, List<Cursor> unread, Execution.Stats stats, List<String> analysis) {
+        long bytes() {
+            return pages.orElse(List.of()).stream().mapToLong(Packed::size).sum();
+        }
+    }
 
     /** Starts it on this node. Cancelling the future stops it. */
     CompletableFuture<Reply> start(Coordinator coordinator) {
-        Execution run = new QueryRun(coordinator, query, coordinator.admission().forShare(), _ -> strategy);
+        QueryRun run = new QueryRun(coordinator, query, coordinator.admission().forShare(), _ -> strategy);
         CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(() -> read(run), Thread::startVirtualThread);
         reply.whenComplete((_, _) -> run.close());
         return reply;
     }
 
-    private Reply read(Execution run) {
+    private Reply read(QueryRun run) {
         try {
-            return new Reply(gather(run), run.stats(), run.analysis());
+            Optional<List<Packed>> pages = gather(run);
+            return new Reply(pages, run.unread(), run.stats(), run.analysis());
         } catch (CutlineException e) {
             return switch (e.code()) {
-                case OVERLOADED, OUT_OF_MEMORY, DISK_FULL -> new Reply(Optional.empty(), run.stats(), List.of());
+                case OVERLOADED, OUT_OF_MEMORY, DISK_FULL ->
+                    new Reply(Optional.empty(), List.of(), run.stats(), List.of());
                 default -> throw e;
             };
         }
     }
 
-    private Optional<Packed> gather(Execution run) {
-        List<Batch> rows = new ArrayList<>();
+    /** Encodes each batch as it comes, beside the thread that makes the next. */
+    private Optional<List<Packed>> gather(QueryRun run) {
+        List<Packed> pages = new ArrayList<>();
         long bytes = 0;
         for (Optional<Batch> batch = run.next(); batch.isPresent(); batch = run.next()) {
-            rows.add(batch.get());
-            bytes += batch.get().sizeInBytes();
+            pages.add(Packed.encoded(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch.get()))));
+            bytes += pages.getLast().size();
             if (bytes > mostBytes) {
                 return Optional.empty();
             }
+            if (bytes > mostBytes / STINT_SHARE) {
+                run.windDown();
+            }
         }
-        return Optional.of(Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows)));
+        return Optional.of(pages);
     }
 }

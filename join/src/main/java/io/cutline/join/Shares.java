@@ -7,13 +7,18 @@ import io.cutline.join.operator.Memory;
 import io.cutline.join.strategy.Division;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.Strategy;
+import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Hands the shares of one query's divided joins to other nodes, and gathers their results. For the query's own thread. */
@@ -21,7 +26,7 @@ final class Shares {
     /** Each share sends its keys to every node that holds the other side. */
     private static final int MOST_SHARES = 16;
     /** The replies to one query may together take this share of its memory. */
-    private static final int REPLY_SHARE = 4;
+    private static final int REPLY_SHARE = 3;
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -29,6 +34,12 @@ final class Shares {
     private final Runnable beforeWaiting;
     private final List<String> analysis = new CopyOnWriteArrayList<>();
     private volatile Execution.Stats stats = Execution.Stats.NONE;
+
+    /** One share, and the nodes to ask for it. */
+    private record Task(String name, Division division, Flow.Shards shards, List<String> nodes, long mostBytes) {}
+
+    /** One call for a share. Its reply is charged for from when it arrives. */
+    private record Stint(Task task, ShareCall call, CompletableFuture<Optional<Share.Reply>> reply) {}
 
     Shares(Coordinator coordinator, Engine.Query query, Control control, Runnable beforeWaiting) {
         this.coordinator = coordinator;
@@ -71,40 +82,75 @@ final class Shares {
     }
 
     /**
-     * Gives the sink each share's partial result exactly once, and does not finish it.
+     * Gives the sink each share's rows exactly once, and does not finish it. A share's next stint runs while its last is read.
      *
      * @param runHere runs a share that no other node could, into the same sink
      */
     void run(Division division, Context context, Branch sink, Consumer<Strategy> runHere) {
         beforeWaiting.run();
-        List<ShareCall> calls = plan(division);
-        try (Memory memory = context.memory().part()) {
-            calls.forEach(ShareCall::start);
-            for (int i = 0; i < calls.size() && sink.wanted(); i++) {
-                ShareCall call = calls.get(i);
-                Optional<Share.Reply> reply = control.await(call.result);
-                Optional<Packed> rows = reply.flatMap(Share.Reply::rows);
-                note("Share " + (i + 1) + " of " + calls.size() + " of stage " + (division.table() + 1), call, reply);
-                if (rows.isPresent()) {
-                    Scans.feed(rows.get(), batch -> context.emit(batch, sink), memory);
-                } else {
-                    runHere.accept(call.share().strategy());
+        Memory replies = context.memory().part();
+        Deque<Stint> open = new ArrayDeque<>();
+        try (replies) {
+            plan(division).forEach(task -> open.add(start(task, wholeInput(division), replies)));
+            while (!open.isEmpty() && sink.wanted()) {
+                Stint stint = open.getFirst();
+                Optional<Share.Reply> reply = control.await(stint.reply);
+                open.removeFirst();
+                note(stint.task.name, stint.call, reply);
+                Optional<List<Packed>> pages = reply.flatMap(Share.Reply::pages);
+                if (pages.isEmpty()) {
+                    runHere.accept(stint.call.share().strategy());
+                    continue;
                 }
+                if (!reply.get().unread().isEmpty()) {
+                    open.add(start(
+                            stint.task, Optional.of(new Flow.Rest(reply.get().unread())), replies));
+                }
+                feed(pages.get(), context, sink);
+                replies.add(-reply.get().bytes());
             }
         } finally {
-            calls.forEach(ShareCall::close);
+            open.forEach(stint -> stint.call.close());
         }
     }
 
+    private static void feed(List<Packed> pages, Context context, Branch sink) {
+        try (Memory decoded = context.memory().part()) {
+            for (int i = 0; i < pages.size() && sink.wanted(); i++) {
+                Scans.feed(pages.get(i), batch -> context.emit(batch, sink), decoded);
+            }
+        }
+    }
+
+    private Optional<Flow.Extent> wholeInput(Division division) {
+        if (!division.isResumable()) {
+            return Optional.empty();
+        }
+        long[] seqNos = query.cut().seqNos(query.indices().get(division.input().index()));
+        return Optional.of(new Flow.Rest(IntStream.range(0, seqNos.length)
+                .mapToObj(shard -> Cursor.start(shard, seqNos[shard]))
+                .toList()));
+    }
+
+    private Stint start(Task task, Optional<Flow.Extent> rest, Memory replies) {
+        Share share = new Share(query, task.division.share(task.shards, rest), task.mostBytes);
+        ShareCall call = new ShareCall(coordinator, share, task.nodes);
+        call.start();
+        return new Stint(task, call, call.result.thenApply(reply -> {
+            reply.ifPresent(some -> replies.add(some.bytes()));
+            return reply;
+        }));
+    }
+
     /** Each share goes to a node of its own, and if possible to one that holds some of its shards. */
-    private List<ShareCall> plan(Division division) {
+    private List<Task> plan(Division division) {
         IndexInfo index = index(division);
         int count = count(division);
         int shards = index.settings().shards();
         long mostBytes = coordinator.settings().queryMemoryBytes() / REPLY_SHARE / count;
         List<String> holders = holders(index);
         List<String> free = new ArrayList<>(holders);
-        List<ShareCall> calls = new ArrayList<>();
+        List<Task> tasks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Flow.Shards range = new Flow.Shards(shards * i / count, shards * (i + 1) / count);
             String node = index.groupOf((range.from() + range.to()) / 2).members().stream()
@@ -113,21 +159,20 @@ final class Shares {
                     .orElse(free.getFirst());
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
-            calls.add(new ShareCall(
-                    coordinator, new Share(query, division.share(range), mostBytes), List.of(node, standIn)));
+            String name = "Share " + (i + 1) + " of " + count + " of stage " + (division.table() + 1);
+            tasks.add(new Task(name, division, range, List.of(node, standIn), mostBytes));
         }
-        return calls;
+        return tasks;
     }
 
     private void note(String name, ShareCall call, Optional<Share.Reply> reply) {
         coordinator.retries().increment(call.lost());
         stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, call.lost(), 0));
         reply.ifPresent(some -> stats = stats.plus(some.stats()));
-        Optional<Share.Reply> used = reply.filter(some -> some.rows().isPresent());
+        Optional<Share.Reply> used = reply.filter(some -> some.pages().isPresent());
         analysis.add(name + ", on " + String.join(", then ", call.asked()) + (used.isEmpty() ? ", then here" : ":"));
         used.ifPresent(some -> {
-            stats = stats.plus(
-                    new Execution.Stats(0, Map.of(), some.rows().orElseThrow().size(), 0, 0, 0));
+            stats = stats.plus(new Execution.Stats(0, Map.of(), some.bytes(), 0, 0, 0));
             some.analysis().forEach(line -> analysis.add("    " + line));
         });
     }

@@ -17,7 +17,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,10 +38,14 @@ class SharingTest {
     private TestCluster cluster;
 
     private void start(long queryBytes) throws IOException {
+        start(queryBytes, 3);
+    }
+
+    private void start(long queryBytes, int groups) throws IOException {
         cluster =
                 new TestCluster(folder, new JoinSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withShareRows(1000));
         for (var size : Map.of("orders", ORDERS, "suppliers", SUPPLIERS).entrySet()) {
-            cluster.create(size.getKey(), Plans.MAPPING, 3, 65_000);
+            cluster.create(size.getKey(), Plans.MAPPING, groups, 65_000);
             cluster.load(
                     size.getKey(),
                     IntStream.range(0, size.getValue())
@@ -137,10 +143,35 @@ class SharingTest {
 
     @Test
     void theCoordinatorRunsAShareWhoseResultIsTooLargeForAReply() throws IOException {
-        start(4 << 20);
+        start(768 << 10);
         assertThat(sharesOf(new Plan.Aggregate(JOIN, List.of(0, 1, 2), List.of()), 18_000))
                 .hasSize(3)
                 .allMatch(line -> line.endsWith("then here"));
+    }
+
+    @Test
+    void anExportComesInStintsAndOneThatIsLostGoesOnElsewhere() throws IOException {
+        start(3 << 19, 24);
+        AtomicInteger replies = new AtomicInteger();
+        cluster.network.loseReplies((node, reply) -> {
+            if (node.equals("n1") && reply instanceof Share.Reply && replies.incrementAndGet() == 2) {
+                cluster.network.kill(node);
+            }
+            return false;
+        });
+        try (Execution execution = cluster.start("n3", JOIN)) {
+            assertThat(TestCluster.rows(execution).stream()
+                            .map(row -> (Long) row.get(1))
+                            .sorted())
+                    .isEqualTo(LongStream.range(0, ORDERS)
+                            .filter(i -> i % SUPPLIERS < 6_000)
+                            .boxed()
+                            .toList());
+            assertThat(execution.analysis())
+                    .anyMatch(line -> line.endsWith("on n1:"))
+                    .anyMatch(line -> line.endsWith("on n1, then n2:"))
+                    .noneMatch(line -> line.endsWith("then here"));
+        }
     }
 
     @Test

@@ -47,6 +47,8 @@ public final class FanOut implements AutoCloseable {
     private CompletableFuture<Optional<Packed>> taker;
     private CutlineException failure;
     private boolean retryScheduled;
+    private boolean windingDown;
+    private volatile List<Cursor> unread = List.of();
     private volatile Traffic traffic = Traffic.NONE;
 
     FanOut(Dispatcher dispatcher, Dispatcher.Job job, Pace pace, Memory memory) {
@@ -74,6 +76,16 @@ public final class FanOut implements AutoCloseable {
         return page;
     }
 
+    /** Asks for no more pages. Those on their way are still given, and then the scan ends. */
+    public void windDown() {
+        turnstile.execute(() -> windingDown = true);
+    }
+
+    /** Once {@link #next} has given the end: where a scan that was wound down should go on. */
+    public List<Cursor> unread() {
+        return unread;
+    }
+
     public Traffic traffic() {
         return traffic;
     }
@@ -84,6 +96,11 @@ public final class FanOut implements AutoCloseable {
     }
 
     private void advance() {
+        if (windingDown && !unfinished.isEmpty() && unfinished.stream().allMatch(part -> part.attempts.isEmpty())) {
+            unread =
+                    unfinished.stream().flatMap(part -> part.cursors().stream()).toList();
+            unfinished.clear();
+        }
         if (taker != null && (failure != null || !pages.isEmpty() || unfinished.isEmpty())) {
             Optional<Packed> page = Optional.ofNullable(pages.poll());
             page.ifPresent(taken -> memory.add(-taken.size()));
@@ -94,7 +111,7 @@ public final class FanOut implements AutoCloseable {
             }
             taker = null;
         }
-        if (failure == null && pages.size() < MOST_PAGES_AHEAD) {
+        if (failure == null && !windingDown && pages.size() < MOST_PAGES_AHEAD) {
             askForIdleParts();
         }
     }
@@ -185,7 +202,7 @@ public final class FanOut implements AutoCloseable {
         List<Cursor> asked = attempt.request.cursors();
         long tookNanos = age(attempt);
         var request = new Traffic.Slowest(attempt.node, asked.getFirst().shard(), asked.size(), tookNanos);
-        traffic = traffic.received(page.rows().size(), page.work().docsVisited(), request);
+        traffic = traffic.received(page.rows().encodedSize(), page.work().docsVisited(), request);
         Peers.Peer peer = dispatcher.peers.get(attempt.node);
         peer.heard();
         if (page.refusals().isEmpty()) {

@@ -30,6 +30,7 @@ final class Requests {
     Requests(Dispatcher dispatcher, Dispatcher.Job job) {
         this.dispatcher = dispatcher;
         this.job = job;
+        ordered = job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
     }
 
     Attempt send(String node, List<Part> parts) {

@@ -1,5 +1,6 @@
 package io.cutline.join.strategy;
 
+import io.cutline.core.data.Column;
 import io.cutline.join.operator.Step;
 import io.cutline.join.plan.Plan;
 import java.util.ArrayList;
@@ -11,7 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * A flow whose largest table can be divided by the shards that it comes from. Each share is a query of its own, which fetches
- * its part of the table, pushes those keys, joins, and ends in a partial result. No row moves between shares.
+ * its part of the table, pushes those keys, joins, and ends in a partial result, or in the joined rows themselves. No row moves
+ * between shares.
  *
  * @param table the table that is divided
  * @param partial gives the partial result if it is run whole
@@ -44,7 +46,7 @@ public record Division(int table, Strategy partial, List<Step> merge) {
         while (end < steps.size() && goesByInputRow(steps.get(end)) && isRepeatable(strategy, steps.get(end))) {
             end++;
         }
-        return Split.before(steps, end)
+        return (end == steps.size() ? Optional.of(new Split(steps, List.of())) : Split.before(steps, end))
                 .map(halves -> new Division(
                         probe.table(),
                         new Strategy(strategy.tables(), new Flow(flow.source(), halves.onWorkers())),
@@ -75,7 +77,7 @@ public record Division(int table, Strategy partial, List<Step> merge) {
                 .map(other -> source(partial, other))
                 .toList();
         return scan().keys().isEmpty()
-                && scan().shards().isEmpty()
+                && scan().extent().isEmpty()
                 && input.keys().stream().anyMatch(key -> key.table() == table)
                 && others.stream().allMatch(other -> rows(other) < leastRows)
                 && Stream.concat(Stream.of(input), others.stream())
@@ -108,8 +110,27 @@ public record Division(int table, Strategy partial, List<Step> merge) {
         return rows(scan());
     }
 
-    /** The query of one share. Its scans are new objects, since reports know scans by identity. */
-    public Strategy share(Flow.Shards shards) {
+    /**
+     * Whether a share can give its rows in stints: each stems from one row of the other side, and a filter can find those.
+     */
+    public boolean isResumable() {
+        return partial.answer().steps().stream().allMatch(Division::goesByInputRow)
+                && input().keys().stream()
+                        .noneMatch(key ->
+                                input().spec().columns().get(key.column()).equals(Column.ID));
+    }
+
+    /** The scan of the other side. */
+    public Flow.Scan input() {
+        return (Flow.Scan) partial.answer().source();
+    }
+
+    /**
+     * The query of one share. Its scans are new objects, since reports know scans by identity.
+     *
+     * @param rest of the other side, if the division {@link #isResumable}
+     */
+    public Strategy share(Flow.Shards shards, Optional<Flow.Extent> rest) {
         List<Strategy.Table> tables =
                 new ArrayList<>(Collections.nCopies(partial.tables().size(), Strategy.Table.UNUSED));
         for (int number : Split.tablesOf(partial.answer().steps())) {
@@ -117,11 +138,11 @@ public record Division(int table, Strategy partial, List<Step> merge) {
             Flow flow = reading(whole.flow(), number == table ? Optional.of(shards) : Optional.empty());
             tables.set(number, new Strategy.Table(flow, whole.types(), whole.keys(), whole.expectedRows()));
         }
-        return new Strategy(tables, reading(partial.answer(), Optional.empty()));
+        return new Strategy(tables, reading(partial.answer(), rest));
     }
 
-    private static Flow reading(Flow flow, Optional<Flow.Shards> shards) {
+    private static Flow reading(Flow flow, Optional<Flow.Extent> extent) {
         Flow.Scan scan = (Flow.Scan) flow.source();
-        return new Flow(new Flow.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), shards), flow.steps());
+        return new Flow(new Flow.Scan(scan.index(), scan.spec(), scan.keys(), scan.estimate(), extent), flow.steps());
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.join.strategy;
 
 import io.cutline.core.data.Batch;
 import io.cutline.join.operator.Step;
+import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Fragment;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
@@ -14,18 +15,26 @@ public record Flow(Source source, List<Step> steps) {
 
     /**
      * @param keys filters that may be left out, since the joins that they come from compare the real keys
-     * @param shards present if only these are read, for one share of a {@link Division}
+     * @param extent present if only a part of the index is read, for one share of a {@link Division}
      */
     public record Scan(
             String index,
             ScanSpec spec,
             List<Fragment.KeyFilter> keys,
             Optional<Estimate> estimate,
-            Optional<Shards> shards)
+            Optional<Extent> extent)
             implements Source {}
 
+    public sealed interface Extent {}
+
     /** Those from {@code from}, and below {@code to}. */
-    public record Shards(int from, int to) {}
+    public record Shards(int from, int to) implements Extent {}
+
+    /**
+     * What lies beyond these cursors. Such a scan may stop early, and another node may go on from where it did. So its keys
+     * travel only as filters: which batch a key falls in depends on the order in which its table was filled.
+     */
+    public record Rest(List<Cursor> cursors) implements Extent {}
 
     public record Values(Batch rows) implements Source {}
 

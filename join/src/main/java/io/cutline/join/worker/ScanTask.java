@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Makes one page. It starts on one thread, and spreads over the node's cores only if it turns out to be long. It ends
- * after a page's worth of rows or about a second, so that little is lost with the node.
+ * Makes one page. It starts on one thread, and spreads over the node's cores only if it turns out to be long, or is
+ * known to be heavy. It ends after a page's worth of rows or about a second, so that little is lost with the node.
  */
 final class ScanTask {
     private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
@@ -31,6 +31,7 @@ final class ScanTask {
     private final Memory memory;
     private final BooleanSupplier abandoned;
     private final long startNanos;
+    private final boolean heavy;
 
     private final Deque<Slice> waiting = new ArrayDeque<>();
     private final List<Batch> rows = new ArrayList<>();
@@ -50,12 +51,20 @@ final class ScanTask {
         this.abandoned = abandoned;
         memory = fragment.memory().part();
         startNanos = System.nanoTime();
+        heavy = request.ordered() || fragment.hasManyKeys();
     }
 
-    /** @param stopwatch started by this thread when it began on the request */
-    ScanReply.Page run(Readers readers, Stopwatch stopwatch) {
+    /**
+     * @param stopwatch started by this thread when it began on the request
+     * @param staysHere whether the page is for this node, and need not be encoded
+     */
+    ScanReply.Page run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
         try (memory) {
-            waiting.addAll(Slice.of(readers.opened(), fragment.hasManyKeys() ? cores.count() : 1));
+            waiting.addAll(Slice.of(readers.opened(), heavy ? cores.count() : 1));
+            if (heavy) {
+                workingSinceNanos = System.nanoTime();
+                callHelpers();
+            }
             work(false);
             // The readers must outlive every thread, so this waits after a failure too.
             helpers.forEach(CompletableFuture::join);
@@ -64,15 +73,16 @@ final class ScanTask {
             }
             List<Cursor> remaining = new ArrayList<>(readers.unopened());
             waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
-            Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows));
-
+            var page = new ScanReply.Rows(rows);
+            Packed packed =
+                    staysHere ? Packed.staying(page, rowBytes) : Packed.of(Codec.of(ScanReply.Rows.class), page);
             return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
         }
     }
 
     private void work(boolean helper) {
-        try (Cores.Turn turn = cores.new Turn(helper)) {
-            if (!helper) {
+        try (Cores.Turn turn = cores.new Turn(helper || heavy)) {
+            if (!helper && !heavy) {
                 workingSinceNanos = System.nanoTime();
             }
             for (Slice slice = take(); slice != null; slice = take()) {

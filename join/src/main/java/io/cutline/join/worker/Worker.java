@@ -48,8 +48,8 @@ public final class Worker implements AutoCloseable {
     }
 
     public void serve(Transport transport) {
-        transport.serve(WorkerCalls.SCAN, (_, request) -> start(request));
-        transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request));
+        transport.serve(WorkerCalls.SCAN, (_, request) -> start(request, false));
+        transport.serve(WorkerCalls.BULK_SCAN, (from, request) -> start(request, from.equals(transport.self())));
         transport.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
         transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
             fragments.release(scan);
@@ -74,20 +74,20 @@ public final class Worker implements AutoCloseable {
         return fragments.size();
     }
 
-    private CompletableFuture<ScanReply> start(ScanRequest request) {
+    private CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
-        if (!cores.tryRun(() -> answer(request, reply))) {
+        if (!cores.tryRun(() -> answer(request, staysHere, reply))) {
             reply.completeExceptionally(ErrorCode.OVERLOADED.error("every scan thread is busy"));
         }
         return reply;
     }
 
-    private void answer(ScanRequest request, CompletableFuture<ScanReply> reply) {
+    private void answer(ScanRequest request, boolean staysHere, CompletableFuture<ScanReply> reply) {
         running.incrementAndGet();
         try {
             reply.complete(fragments
                     .enter(request)
-                    .<ScanReply>map(entry -> page(request, entry, reply::isDone))
+                    .<ScanReply>map(entry -> page(request, staysHere, entry, reply::isDone))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -100,14 +100,15 @@ public final class Worker implements AutoCloseable {
         }
     }
 
-    private ScanReply.Page page(ScanRequest request, Fragments.Entry entry, BooleanSupplier abandoned) {
+    private ScanReply.Page page(
+            ScanRequest request, boolean staysHere, Fragments.Entry entry, BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
         try {
             OpenFragment fragment = entry.open();
             try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
                 ScanReply.Page page =
-                        new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch);
+                        new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch, staysHere);
                 moreToCome = (!page.remaining().isEmpty() || entry.isLarge()) && !abandoned.getAsBoolean();
                 return page;
             }
