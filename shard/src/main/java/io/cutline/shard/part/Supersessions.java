@@ -1,5 +1,7 @@
 package io.cutline.shard.part;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 
 /**
@@ -9,7 +11,13 @@ import java.util.Arrays;
  * at all, and each of those reads as visible, which is right.
  */
 public final class Supersessions {
-    /** Bits come first because they stay in the CPU's cache. A page of numbers exists only once a row in it is marked. */
+    private static final VarHandle PAGE = MethodHandles.arrayElementVarHandle(long[][].class);
+    private static final int FIRST_PAGE_MARKS = 2;
+
+    /**
+     * Bits come first because they stay in the CPU's cache. A page lists the marks of 64 rows, each as its number and then the row's
+     * low six bits. Nothing is superseded at number 0, so 0 is a free place.
+     */
     private record Marks(long[] bits, long[][] pages) {}
 
     private volatile Marks marks = new Marks(new long[0], new long[0][]);
@@ -28,10 +36,14 @@ public final class Supersessions {
             current = new Marks(Arrays.copyOf(current.bits(), pages), Arrays.copyOf(current.pages(), pages));
             marks = current;
         }
-        if (current.pages()[page] == null) {
-            current.pages()[page] = new long[64];
+        long[] known = current.pages()[page];
+        int used = Long.bitCount(current.bits()[page]);
+        if (known == null || used == known.length) {
+            known = known == null ? new long[FIRST_PAGE_MARKS] : Arrays.copyOf(known, 2 * used);
+            // A reader that finds the larger page must find the earlier marks in it.
+            PAGE.setRelease(current.pages(), page, known);
         }
-        current.pages()[page][row & 63] = at;
+        known[used] = at << 6 | (row & 63);
         current.bits()[page] |= 1L << row;
         count++;
     }
@@ -65,7 +77,7 @@ public final class Supersessions {
             for (long bits = current.bits()[page]; bits != 0; bits &= bits - 1) {
                 int row = page << 6 | Long.numberOfTrailingZeros(bits);
                 if (!isVisible(current, row, seqNo)) {
-                    visitor.visit(row, current.pages()[page][row & 63]);
+                    visitor.visit(row, numberOf(current, row));
                 }
             }
         }
@@ -81,9 +93,18 @@ public final class Supersessions {
         if (page >= marks.bits().length || (marks.bits()[page] >>> row & 1) == 0) {
             return true;
         }
-        long[] numbers = marks.pages()[page];
-        long at = numbers == null ? 0 : numbers[row & 63];
-        // Nothing is superseded at number 0, so 0 is a mark that has not arrived.
-        return at == 0 || at > seqNo;
+        return numberOf(marks, row) > seqNo;
+    }
+
+    /** The highest number of all for a mark that has not arrived. */
+    private static long numberOf(Marks marks, int row) {
+        long[] page = (long[]) PAGE.getAcquire(marks.pages(), row >>> 6);
+        for (int i = 0; page != null && i < page.length; i++) {
+            long mark = page[i];
+            if (mark != 0 && (mark & 63) == (row & 63)) {
+                return mark >>> 6;
+            }
+        }
+        return Long.MAX_VALUE;
     }
 }
