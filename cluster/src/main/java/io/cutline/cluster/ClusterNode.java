@@ -59,7 +59,7 @@ public final class ClusterNode implements AutoCloseable {
         NodeInfo self = new NodeInfo(config.name(), config.transport(), config.http(), config.sql(), true, false);
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind()));
-        shardStore = own(new LuceneShardStore(System::nanoTime));
+        shardStore = own(new LuceneShardStore(config.data(), System::nanoTime));
         RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
@@ -75,6 +75,9 @@ public final class ClusterNode implements AutoCloseable {
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
         Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)
+                .baseUnit("bytes")
+                .register(meters);
+        Gauge.builder("cutline.shard.shelved", shardStore::shelvedBytes)
                 .baseUnit("bytes")
                 .register(meters);
         discovery.start(catalog::leader);

@@ -16,7 +16,7 @@ public final class CachedColumn {
     private volatile long usedAtTick;
     private Codes.Builder codesBuilder;
     private Postings.Builder postingsBuilder;
-    private long chargedBytes;
+    private volatile long chargedBytes;
     private boolean released;
 
     CachedColumn(ColumnCache cache, SharedField field, ColumnSource source) {
@@ -99,6 +99,18 @@ public final class CachedColumn {
         return postings;
     }
 
+    /** Moves a segment's arrays off the heap. A tail's go on changing, and stay. */
+    synchronized void shelve(Shelf shelf) throws IOException {
+        if (codes != null && source.isSealed() && !released) {
+            try {
+                codes = codes.shelved(shelf);
+                postings = postings == null ? null : postings.shelved(shelf);
+            } finally {
+                charge();
+            }
+        }
+    }
+
     synchronized void evict() {
         codes = null;
         postings = null;
@@ -115,6 +127,10 @@ public final class CachedColumn {
 
     SharedField field() {
         return field;
+    }
+
+    long bytes() {
+        return chargedBytes;
     }
 
     long usedAtTick() {

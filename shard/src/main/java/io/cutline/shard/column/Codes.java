@@ -1,5 +1,8 @@
 package io.cutline.shard.column;
 
+import java.io.IOException;
+import java.nio.IntBuffer;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 
 /**
@@ -13,8 +16,12 @@ public final class Codes {
 
     private final int size;
     private final long base;
+    // One of these four holds the rows.
     private final int[] narrow;
     private final long[] wide;
+    private final IntBuffer narrowShelved;
+    private final LongBuffer wideShelved;
+
     private final long[] nullsByBlock;
     private final long[] mins;
     private final long[] maxes;
@@ -28,6 +35,8 @@ public final class Codes {
         base = built.base;
         narrow = built.narrow;
         wide = built.wide;
+        narrowShelved = null;
+        wideShelved = null;
         // The last block may go on changing, so what is kept by block is copied.
         nullsByBlock = built.anyNull ? Arrays.copyOf(built.nullsByBlock, blocks) : null;
         mins = Arrays.copyOf(built.mins, blocks);
@@ -35,6 +44,26 @@ public final class Codes {
         min = built.min;
         max = built.max;
         dictionary = built.dictionary;
+    }
+
+    private Codes(Codes onHeap, Shelf shelf) throws IOException {
+        size = onHeap.size;
+        base = onHeap.base;
+        narrow = null;
+        wide = null;
+        narrowShelved = onHeap.narrow == null ? null : shelf.put(onHeap.narrow);
+        wideShelved = onHeap.wide == null ? null : shelf.put(onHeap.wide);
+        nullsByBlock = onHeap.nullsByBlock;
+        mins = onHeap.mins;
+        maxes = onHeap.maxes;
+        min = onHeap.min;
+        max = onHeap.max;
+        dictionary = onHeap.dictionary;
+    }
+
+    /** The same, with only what is known of each block left on the heap. */
+    public Codes shelved(Shelf shelf) throws IOException {
+        return narrow == null && wide == null ? this : new Codes(this, shelf);
     }
 
     public static int blocks(int rows) {
@@ -46,7 +75,14 @@ public final class Codes {
     }
 
     public long get(int row) {
-        return narrow != null ? base + narrow[row] : wide[row];
+        if (narrow != null) {
+            return base + narrow[row];
+        }
+        return wide != null ? wide[row] : getShelved(row);
+    }
+
+    private long getShelved(int row) {
+        return narrowShelved != null ? base + narrowShelved.get(row) : wideShelved.get(row);
     }
 
     public boolean isNull(int row) {
@@ -101,8 +137,12 @@ public final class Codes {
         return low;
     }
 
+    /** What it takes of the heap. */
     public long bytes() {
-        return 160 + (narrow != null ? 4L * narrow.length : 8L * wide.length) + 24L * mins.length;
+        return 160
+                + (narrow == null ? 0 : 4L * narrow.length)
+                + (wide == null ? 0 : 8L * wide.length)
+                + 24L * mins.length;
     }
 
     /** Appends rows, for one thread at a time. */

@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -13,13 +14,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps a node's column arrays, postings and dictionaries within one budget. Its time is counted in ticks of about a second. */
 public final class ColumnCache {
+    private static final Logger LOG = LoggerFactory.getLogger(ColumnCache.class);
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
+    private final Shelf shelf;
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
     private final AtomicLong dictionaryRoomBytes;
@@ -32,7 +37,8 @@ public final class ColumnCache {
 
     private record FieldName(UUID index, Column column) {}
 
-    public ColumnCache(long budgetBytes) {
+    public ColumnCache(long budgetBytes, Shelf shelf) {
+        this.shelf = shelf;
         this.budgetBytes = budgetBytes;
         this.dictionaryBudgetBytes = budgetBytes / 3 * 2;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
@@ -65,6 +71,11 @@ public final class ColumnCache {
                 .toList();
     }
 
+    public Shelf shelf() {
+        return shelf;
+    }
+
+    /** What it takes of the heap. */
     public long bytes() {
         return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
     }
@@ -99,22 +110,53 @@ public final class ColumnCache {
         }
     }
 
-    /** Evicts the columns unused for longest. Ties fall at random, so a scan that doesn't fit still finds most of its own. */
+    /** Makes room ahead of need, so that no scan has to. For the background. */
+    public void tidy() {
+        trimFrom(budgetBytes - budgetBytes / 8);
+    }
+
     void trim() {
-        if (bytes() <= budgetBytes || !trimming.tryLock()) {
+        trimFrom(budgetBytes);
+    }
+
+    /** Columns go to the shelf, and are dropped only if that is not enough, since to build one again takes far longer. */
+    private void trimFrom(long mostBytes) {
+        if (bytes() <= mostBytes || !trimming.tryLock()) {
             return;
         }
         try {
-            record Use(CachedColumn column, long tick) {}
-            Iterator<Use> oldestFirst = columns.stream()
-                    .map(column -> new Use(column, column.usedAtTick()))
-                    .sorted(Comparator.comparingLong(Use::tick))
-                    .iterator();
-            while (bytes() > budgetBytes - budgetBytes / 16 && oldestFirst.hasNext()) {
-                oldestFirst.next().column().evict();
+            List<CachedColumn> order = leastWantedFirst();
+            shelve(order.iterator(), mostBytes - budgetBytes / 16);
+            if (bytes() > budgetBytes) {
+                for (var next = order.iterator(); bytes() > budgetBytes - budgetBytes / 16 && next.hasNext(); ) {
+                    next.next().evict();
+                }
             }
         } finally {
             trimming.unlock();
+        }
+    }
+
+    /** Those unused for longest, and of those the largest, which make the most room with the fewest files. */
+    private List<CachedColumn> leastWantedFirst() {
+        record Use(CachedColumn column, long idle, long bytes) {}
+        long now = tick();
+        return columns.stream()
+                .map(column -> new Use(column, (now - column.usedAtTick()) / TICKS_BETWEEN_SWEEPS, column.bytes()))
+                .sorted(Comparator.comparingLong(Use::idle)
+                        .thenComparingLong(Use::bytes)
+                        .reversed())
+                .map(Use::column)
+                .toList();
+    }
+
+    private void shelve(Iterator<CachedColumn> order, long targetBytes) {
+        try {
+            while (bytes() > targetBytes && order.hasNext()) {
+                order.next().shelve(shelf);
+            }
+        } catch (IOException e) {
+            LOG.debug("Columns that cannot leave the heap may have to be dropped", e);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -15,18 +16,32 @@ public final class Postings {
 
     private final int rows;
     private final Codes keys;
-    private final int[] table;
-    private final int[] firstRows;
-    private final int[] lengths;
-    private final int[] nextRows;
+    private final Ints table;
+    private final Ints firstRows;
+    private final Ints lengths;
+    private final Ints nextRows;
 
     private Postings(Builder built) {
         rows = built.rows;
         keys = built.keys.build();
-        table = built.table;
-        firstRows = built.firstRows;
-        lengths = built.lengths;
-        nextRows = built.nextRows;
+        table = new Ints(built.table);
+        firstRows = new Ints(built.firstRows);
+        lengths = new Ints(built.lengths);
+        nextRows = new Ints(built.nextRows);
+    }
+
+    private Postings(Postings onHeap, Shelf shelf) throws IOException {
+        rows = onHeap.rows;
+        keys = onHeap.keys.shelved(shelf);
+        table = onHeap.table.shelved(shelf);
+        firstRows = onHeap.firstRows.shelved(shelf);
+        lengths = onHeap.lengths.shelved(shelf);
+        nextRows = onHeap.nextRows.shelved(shelf);
+    }
+
+    /** Only once its builder has stopped. */
+    Postings shelved(Shelf shelf) throws IOException {
+        return new Postings(this, shelf);
     }
 
     /** The chains of some keys. {@code length} may count rows appended since. */
@@ -79,7 +94,7 @@ public final class Postings {
     private Chains chains(int[] found, int count) {
         long length = 0;
         for (int i = 0; i < count; i++) {
-            length += lengths[found[i]];
+            length += lengths.get(found[i]);
         }
         return new Chains(found, count, length);
     }
@@ -88,7 +103,7 @@ public final class Postings {
     public void collect(Chains chains, int from, int to, RowSet into) {
         int end = Math.min(to, rows);
         int[] front = new int[chains.count()];
-        Arrays.setAll(front, i -> firstRows[chains.keys()[i]]);
+        Arrays.setAll(front, i -> firstRows.get(chains.keys()[i]));
         // All the chains advance in step, so that their cache misses overlap.
         int live = front.length;
         while (live > 0) {
@@ -99,7 +114,7 @@ public final class Postings {
                     if (row >= from) {
                         into.add(row);
                     }
-                    front[advanced] = nextRows[row];
+                    front[advanced] = nextRows.get(row);
                     advanced += front[advanced] == 0 ? 0 : 1;
                 }
             }
@@ -108,8 +123,8 @@ public final class Postings {
     }
 
     private int placeOf(long code) {
-        for (int slot = Hashing.slot(code, table.length); ; slot = (slot + 1) & (table.length - 1)) {
-            int place = table[slot] - 1;
+        for (int slot = Hashing.slot(code, table.length()); ; slot = (slot + 1) & (table.length() - 1)) {
+            int place = table.get(slot) - 1;
             if (place < 0 || place >= keys.size()) {
                 return -1;
             }
@@ -120,7 +135,7 @@ public final class Postings {
     }
 
     public long bytes() {
-        return keys.bytes() + 4L * (table.length + firstRows.length + lengths.length + nextRows.length);
+        return keys.bytes() + table.bytes() + firstRows.bytes() + lengths.bytes() + nextRows.bytes();
     }
 
     /** Follows a column as it grows, for one thread at a time. */

@@ -40,7 +40,7 @@ final class OneShard implements AutoCloseable {
 
     OneShard(Path folder, Limits limits) throws IOException {
         store = new LuceneShardStore(
-                limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
+                folder, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
         shard = open(store, folder);
     }
 

@@ -158,6 +158,25 @@ class ScanCostTest {
     }
 
     @Test
+    void columnsThatOutgrowTheBudgetAreReadFromFiles() throws IOException {
+        long budget = 100_000;
+        try (OneShard one = new OneShard(folder, new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
+            one.put(0, ROWS);
+            one.shard.commit();
+            Expr seven = Exprs.compare(Op.EQ, OneShard.N, new Expr.Literal(Type.BIGINT, 7L));
+            ScanSpec spec = new ScanSpec(OneShard.COLUMNS, seven, List.of(), List.of(2));
+
+            assertThat(one.rows(spec, ROWS - 1)).hasSize(1);
+            long shelved = one.store.shelvedBytes();
+            assertThat(one.rows(spec, ROWS - 1)).hasSize(1);
+
+            assertThat(shelved).isGreaterThan(budget);
+            assertThat(one.store.shelvedBytes()).as("nothing is built again").isLessThanOrEqualTo(shelved);
+            assertThat(one.store.cachedBytes()).isBetween(1L, budget);
+        }
+    }
+
+    @Test
     void aDictionaryDoesNotGrowForEverUnderChurn() throws IOException {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             for (int from = 0; from < 2 * ROWS; from += 500) {

@@ -1,0 +1,37 @@
+package io.cutline.shard.column;
+
+import java.io.IOException;
+import java.nio.IntBuffer;
+
+/** An array of ints, on the heap or on a {@link Shelf}. */
+public final class Ints {
+    private final int[] onHeap;
+    private final IntBuffer shelved;
+
+    public Ints(int[] onHeap) {
+        this(onHeap, null);
+    }
+
+    private Ints(int[] onHeap, IntBuffer shelved) {
+        this.onHeap = onHeap;
+        this.shelved = shelved;
+    }
+
+    public int get(int at) {
+        return onHeap != null ? onHeap[at] : shelved.get(at);
+    }
+
+    public int length() {
+        return onHeap != null ? onHeap.length : shelved.capacity();
+    }
+
+    /** What it takes of the heap. */
+    public long bytes() {
+        return onHeap != null ? 4L * onHeap.length : 0;
+    }
+
+    /** Only for an array that no longer changes. */
+    public Ints shelved(Shelf shelf) throws IOException {
+        return onHeap == null ? this : new Ints(null, shelf.put(onHeap));
+    }
+}
