@@ -118,6 +118,7 @@ final class Harborline {
 
     /** Reads every field of every document while the load runs, and so looks at what no join does. */
     void readAllThrough(int node) {
+        new Sources(data, notebook).getSome(router.node(node).rest());
         long sent = notebook.now();
         try {
             readAll(node, meanwhile::add);

@@ -26,9 +26,14 @@ final class Corruption {
         }
     }
 
-    /** A running node reads little of what it has on disk, so for that it takes a flipped byte in every file. */
+    /**
+     * A running node reads little of what it has on disk, so for that it takes a flipped byte in every file. Those at the
+     * top are spared: a node that cannot tell whose folder it has refuses to start, and waits for an operator.
+     */
     static void everywhere(Path data, RandomGenerator random) {
-        List<Path> files = largestFirst(data);
+        List<Path> files = largestFirst(data).stream()
+                .filter(file -> !file.getParent().equals(data))
+                .toList();
         files.forEach(file -> flip(file, random));
         report("a byte in each of " + files.size() + " files");
     }

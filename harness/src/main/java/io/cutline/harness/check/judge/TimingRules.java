@@ -50,7 +50,8 @@ record TimingRules(Events events, Findings findings) {
             Aged stall = longest(stalls, period);
             Aged age = longest(ages, period);
             String line = "%s: writes stalled %s, oldest cut %s".formatted(period, stall, age);
-            findings.measured(line + ", slowest join " + slowestJoin(period));
+            findings.measured(
+                    "%s, slowest join %s, joins under way %d".formatted(line, slowestJoin(period), underWay(period)));
             findings.check(
                     Promise.AVAILABLE,
                     "faults of one node",
@@ -114,6 +115,14 @@ record TimingRules(Events events, Findings findings) {
             stalls.add(new Aged(span, millis(span)));
         }
         return stalls;
+    }
+
+    /** How many joins on other nodes the fault hit halfway. */
+    private long underWay(Period period) {
+        return events.all(Event.Join.class)
+                .map(Event.Join::span)
+                .filter(span -> span.sent() < period.from() && period.overlaps(span) && !period.excuses(span))
+                .count();
     }
 
     private Aged slowestJoin(Period period) {
