@@ -95,8 +95,9 @@ final class ShareCall implements AutoCloseable {
         return nodes.subList(0, asked.get());
     }
 
-    int lost() {
-        return lost.get();
+    /** How many nodes were lost, or fell silent so that the next was asked. */
+    int retries() {
+        return Math.max(lost.get(), asked.get() - 1);
     }
 
     @Override

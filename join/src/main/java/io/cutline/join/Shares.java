@@ -166,8 +166,8 @@ final class Shares {
     }
 
     private void note(String name, ShareCall call, Optional<Share.Reply> reply) {
-        coordinator.retries().increment(call.lost());
-        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, call.lost(), 0));
+        coordinator.retries().increment(call.retries());
+        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, call.retries(), 0));
         reply.ifPresent(some -> stats = stats.plus(some.stats()));
         Optional<Share.Reply> used = reply.filter(some -> some.pages().isPresent());
         analysis.add(name + ", on " + String.join(", then ", call.asked()) + (used.isEmpty() ? ", then here" : ":"));
