@@ -137,6 +137,7 @@ public final class Rig implements AutoCloseable {
                 "--seeds=" + seeds,
                 "--bind=127.0.0.1",
                 "--advertise=" + name(node),
+                "--transport-port=" + transportPort(node),
                 "--sql-port=" + sqlPort(node),
                 "--http-port=" + httpPort(node)));
         settings.cores().ifPresent(cores -> Processes.pin(command.command(), cores));
