@@ -67,8 +67,9 @@ final class Run {
                 harborline.readAllAtLast();
                 harborline.replay();
             } catch (IllegalStateException | UncheckedIOException | SQLException e) {
-                // What was seen until then is still worth judging.
+                // What was seen until then is still worth judging, once the writes under way are in the record too.
                 notebook.clock().stop();
+                clients.join();
                 notebook.add(new Event.Trial(Promise.RECOVERS, "faults", 1, List.of(e.getMessage())));
             }
             harborline.noteCuts();
