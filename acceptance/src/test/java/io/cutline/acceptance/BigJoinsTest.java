@@ -22,7 +22,7 @@ class BigJoinsTest {
             {"settings": {"number_of_shards": 6, "number_of_replicas": 2},
              "mappings": {"properties": {"domain": {"type": "keyword"}, "n": {"type": "long"}}}}""";
     private static final String JOIN = """
-            {"freshness": "latest",
+            {"freshness": "latest", "cache": false,
              "query": "SELECT count(*), sum(o.n + s.n)::bigint FROM orders o JOIN suppliers s ON o.domain = s.domain"}""";
 
     @Test

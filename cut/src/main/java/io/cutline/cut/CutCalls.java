@@ -12,6 +12,9 @@ final class CutCalls {
             Rpc.of("cut.publish", Rpc.Lane.CONTROL, Publication.class, Rpc.Empty.class);
     static final Rpc<Retain, Rpc.Empty> RETAIN = Rpc.of("cut.retain", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
 
+    /** The same, for numbers that something other than a running query needs. */
+    static final Rpc<Retain, Rpc.Empty> KEEP = Rpc.of("cut.keep", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
+
     private CutCalls() {}
 
     /**

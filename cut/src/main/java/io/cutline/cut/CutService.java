@@ -73,8 +73,17 @@ public final class CutService implements Cuts {
             scheduler.execute(() -> retention.lease("queries on " + from, retain));
             return DONE;
         });
+        transport.serve(CutCalls.KEEP, (from, retain) -> {
+            scheduler.execute(() -> retention.lease("caches on " + from, retain));
+            return DONE;
+        });
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(Retention.RENEW_EVERY, retention::renew);
+    }
+
+    /** Keeps these numbers readable on every copy for some seconds, in place of those that this node last gave here. */
+    public void keep(Map<UUID, Cut.Numbers> numbers) {
+        retention.send(CutCalls.KEEP, new CutCalls.Retain(numbers));
     }
 
     private void tick() {

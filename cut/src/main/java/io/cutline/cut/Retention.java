@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
@@ -37,9 +38,12 @@ final class Retention {
     void renew() {
         // Every node has the cuts on offer, so each looks after its own copies.
         lease("cuts on offer", oldestNumbers(board.onOffer()));
-        CutCalls.Retain inUse = oldestNumbers(board.inUse());
-        if (!inUse.indices().isEmpty()) {
-            catalog.state().nodes().keySet().forEach(node -> transport.call(node, CutCalls.RETAIN, inUse, LEASE));
+        send(CutCalls.RETAIN, oldestNumbers(board.inUse()));
+    }
+
+    void send(Rpc<CutCalls.Retain, Rpc.Empty> call, CutCalls.Retain retain) {
+        if (!retain.indices().isEmpty()) {
+            catalog.state().nodes().keySet().forEach(node -> transport.call(node, call, retain, LEASE));
         }
     }
 

@@ -3,6 +3,7 @@ package io.cutline.join;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -24,10 +25,25 @@ public interface Execution extends AutoCloseable {
             long bytesShipped,
             long bytesSpilled,
             long retries,
-            long hedges) {
+            long hedges,
+            Reuse reuse) {
         public static final Stats NONE = new Stats(0, Map.of(), 0, 0, 0, 0);
 
-        Stats plus(Stats other) {
+        public Stats(
+                long keysPushed,
+                Map<String, Long> docsVisited,
+                long bytesShipped,
+                long bytesSpilled,
+                long retries,
+                long hedges) {
+            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, Reuse.NONE);
+        }
+
+        public Stats with(Reuse other) {
+            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, other);
+        }
+
+        public Stats plus(Stats other) {
             Map<String, Long> docs = new TreeMap<>(docsVisited);
             other.docsVisited.forEach((index, count) -> docs.merge(index, count, Long::sum));
             return new Stats(
@@ -37,6 +53,22 @@ public interface Execution extends AutoCloseable {
                     bytesSpilled + other.bytesSpilled,
                     retries + other.retries,
                     hedges + other.hedges);
+        }
+    }
+
+    /** What a query had to do with the answers that are kept for repeats. */
+    enum Reuse {
+        NONE,
+        /** It ran in full, and what it found is now kept. */
+        BUILT,
+        /** A kept answer was brought up to its cut. */
+        PATCHED,
+        /** Its indices have had no write since the cut of a kept answer. */
+        UNCHANGED;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
         }
     }
 

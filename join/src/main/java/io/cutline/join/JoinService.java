@@ -8,12 +8,17 @@ import io.cutline.join.admission.Admission;
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.SpillFolder;
+import io.cutline.join.strategy.Binding;
+import io.cutline.join.strategy.Flow;
+import io.cutline.join.strategy.Planner;
 import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Worker;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -80,6 +85,26 @@ public final class JoinService implements Engine, AutoCloseable {
             lines.addAll(new Shares(coordinator, query, control, () -> {}).forecast(strategy));
             return lines;
         }
+    }
+
+    /** Scans one index at the query's cut, in place of the query's plan. */
+    public Execution scan(Query query, String index, ScanSpec spec) {
+        Flow flow = new Flow(new Flow.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
+        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), _ -> new Strategy(List.of(), flow));
+    }
+
+    /** About how many rows a query without parameters would give. */
+    public double estimateRows(Query query) {
+        try (Memory memory = coordinator.accounts().get()) {
+            Scans scans = new Scans(coordinator, query, new Control(), memory, false);
+            return Planner.estimate(query.plan(), new Binding(List.of(), 0), scans::estimate)
+                    .rows();
+        }
+    }
+
+    /** Pings a node, and says for how long it has been leaving pings unanswered. */
+    public Duration silenceOf(String node) {
+        return coordinator.dispatcher().silenceOf(node);
     }
 
     @Override

@@ -74,7 +74,7 @@ final class Scans {
     }
 
     /** Counts on this node's own copies, which takes no round trip. Only a node that has none asks another. */
-    private Estimate estimate(String name, ScanSpec spec) {
+    Estimate estimate(String name, ScanSpec spec) {
         IndexInfo index = query.indices().get(name);
         Fragment.Target target = new Fragment.Target(index);
         IntStream local = index.groups().stream()

@@ -118,7 +118,7 @@ class RandomPlansTest {
         }
     }
 
-    private static List<String> comparable(List<List<Object>> rows, Plan plan) {
+    static List<String> comparable(List<List<Object>> rows, Plan plan) {
         Stream<String> lines =
                 rows.stream().map(row -> Reference.canonicalRow(row).toString());
         return (plan instanceof Plan.Sort ? lines : lines.sorted()).toList();

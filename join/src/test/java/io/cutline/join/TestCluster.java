@@ -9,11 +9,15 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.Expr;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.Cut;
 import io.cutline.join.plan.Plan;
+import io.cutline.join.reuse.ReuseSettings;
+import io.cutline.join.reuse.ReusingEngine;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
@@ -45,7 +49,7 @@ final class TestCluster implements AutoCloseable {
 
     private record Place(String node, UUID index, int shard) {}
 
-    private record Node(LuceneShardStore store, JoinService engine, MeterRegistry meters) {}
+    private record Node(LuceneShardStore store, JoinService engine, ReusingEngine reuse, MeterRegistry meters) {}
 
     final TestNetwork network = new TestNetwork();
     private final Path folder;
@@ -53,14 +57,19 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, Node> nodes = new TreeMap<>();
     private final Map<Place, Shard> shards = new ConcurrentHashMap<>();
     private final Map<String, IndexInfo> indices = new ConcurrentHashMap<>();
+    private final Map<String, NodeInfo> members = new ConcurrentHashMap<>();
     private long logIndex;
 
     TestCluster(Path folder, JoinSettings settings) {
+        this(folder, settings, new ReuseSettings(0, 1, false));
+    }
+
+    TestCluster(Path folder, JoinSettings settings, ReuseSettings reuse) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
             public ClusterState state() {
-                return new ClusterState(1, Map.of(), indices);
+                return new ClusterState(1, members, indices);
             }
 
             @Override
@@ -73,7 +82,11 @@ final class TestCluster implements AutoCloseable {
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
             var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
-            nodes.put(name, new Node(store, new JoinService(host, settings, meters), meters));
+            JoinService engine = new JoinService(host, settings, meters);
+            nodes.put(name, new Node(store, engine, new ReusingEngine(engine, host, reuse, _ -> {}, meters), meters));
+            if (reuse.memoryBytes() > 0) {
+                members.put(name, new NodeInfo(name, "", "", "", true, false));
+            }
         }
     }
 
@@ -97,7 +110,7 @@ final class TestCluster implements AutoCloseable {
         IndexInfo index = new IndexInfo(name, uuid, 0, true, settings, mapping, groups);
         for (int shard = 0; shard < settings.shards(); shard++) {
             for (String node : index.groupOf(shard).members()) {
-                Path path = Files.createDirectories(folder.resolve(node + "-" + name + "-" + shard));
+                Path path = Files.createDirectories(folder.resolve(node + "-" + uuid + "-" + shard));
                 var own = new ShardStore.Settings(uuid, shard / 2, shard, maxTerms);
                 Shard copy = nodes.get(node).store().open(path, own, _ -> {});
                 copy.lease("test", -1, Duration.ofHours(1));
@@ -109,19 +122,38 @@ final class TestCluster implements AutoCloseable {
 
     /** Writes rows, which have a value for each field of the mapping, under the ids 0 and up. */
     void load(String name, List<List<Object>> rows) throws IOException {
+        write(
+                name,
+                IntStream.range(0, rows.size())
+                        .mapToObj(id -> put(name, "" + id, rows.get(id)))
+                        .toList());
+    }
+
+    Write put(String name, String id, List<Object> row) {
+        return new Write.Index(
+                id, json(indices.get(name).mapping(), row).getBytes(StandardCharsets.UTF_8), Optional.empty());
+    }
+
+    void write(String name, List<Write> all) throws IOException {
         IndexInfo index = indices.get(name);
         Map<Integer, List<Write>> byShard = new TreeMap<>();
-        for (int id = 0; id < rows.size(); id++) {
-            byte[] source = json(index.mapping(), rows.get(id)).getBytes(StandardCharsets.UTF_8);
-            byShard.computeIfAbsent(index.shardOf("" + id), _ -> new ArrayList<>())
-                    .add(new Write.Index("" + id, source, Optional.empty()));
-        }
+        all.forEach(write -> byShard.computeIfAbsent(index.shardOf(write.id()), _ -> new ArrayList<>())
+                .add(write));
         Shard.Stamp stamp = new Shard.Stamp(logIndex++, 1, 0);
         for (var writes : byShard.entrySet()) {
             for (String node : index.groupOf(writes.getKey()).members()) {
                 Shard copy = shards.get(new Place(node, index.uuid(), writes.getKey()));
                 assertThat(copy.apply(stamp, index.mapping(), writes.getValue()))
                         .hasOnlyElementsOfType(WriteResult.Applied.class);
+            }
+        }
+    }
+
+    /** Turns the rows in memory into segments, on one node's copies. */
+    void commit(String node) throws IOException {
+        for (var copy : shards.entrySet()) {
+            if (copy.getKey().node().equals(node)) {
+                copy.getValue().commit();
             }
         }
     }
@@ -151,6 +183,12 @@ final class TestCluster implements AutoCloseable {
 
     Engine engine(String node) {
         return nodes.get(node).engine();
+    }
+
+    /** Starts a query with the cache on. */
+    Execution repeat(String node, Plan plan, List<Expr.Literal> params, Cut cut) {
+        Map<String, IndexInfo> known = Map.copyOf(indices);
+        return nodes.get(node).reuse().start(new Engine.Query(plan, params, known, cut, true, Engine.KeyTravel.AUTO));
     }
 
     Engine.Query query(Plan plan, Cut cut) {
@@ -201,6 +239,7 @@ final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        nodes.values().forEach(node -> node.reuse().close());
         nodes.values().forEach(node -> node.engine().close());
         shards.values().forEach(Shard::close);
         nodes.values().forEach(node -> node.store().close());

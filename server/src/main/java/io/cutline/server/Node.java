@@ -6,6 +6,8 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.join.JoinService;
 import io.cutline.join.JoinSettings;
+import io.cutline.join.reuse.ReuseSettings;
+import io.cutline.join.reuse.ReusingEngine;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Router;
@@ -52,6 +54,7 @@ public final class Node implements AutoCloseable {
     private final ClusterNode cluster;
     private final CutService cuts;
     private final JoinService engine;
+    private final ReusingEngine reuse;
     private final SqlService sessions;
 
     private Node(NodeConfig config) throws IOException {
@@ -65,17 +68,16 @@ public final class Node implements AutoCloseable {
                 cluster.data(),
                 cluster.data(),
                 new SecureRandom());
-        engine = new JoinService(
-                new JoinService.Host(
-                        cluster.transport(),
-                        queryThread,
-                        cluster.catalog(),
-                        cluster.data(),
-                        cluster.shardStore(),
-                        config.data().resolve("spill")),
-                JoinSettings.fromSystem(),
-                meters);
-        sessions = new SqlService(cluster.catalog(), cuts, engine, queryThread, InstantSource.system());
+        var host = new JoinService.Host(
+                cluster.transport(),
+                queryThread,
+                cluster.catalog(),
+                cluster.data(),
+                cluster.shardStore(),
+                config.data().resolve("spill"));
+        engine = new JoinService(host, JoinSettings.fromSystem(), meters);
+        reuse = new ReusingEngine(engine, host, ReuseSettings.fromSystem(), cuts::keep, meters);
+        sessions = new SqlService(cluster.catalog(), cuts, reuse, queryThread, InstantSource.system());
     }
 
     /**
@@ -104,6 +106,7 @@ public final class Node implements AutoCloseable {
     public void close() {
         LOG.info("stopping");
         ports.close();
+        reuse.close();
         engine.close();
         cutThread.close();
         cluster.close();

@@ -4,6 +4,8 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Which rows and columns a scan wants.
@@ -12,19 +14,38 @@ import java.util.List;
  * @param filter rows for which this is true
  * @param terms and whose values are in every one of these lists
  * @param sieves and pass every one of these
+ * @param since present for a scan of {@link #changes}
  */
-public record ScanSpec(List<Column> columns, Expr filter, List<Terms> terms, List<Sieve> sieves, List<Integer> output) {
+public record ScanSpec(
+        List<Column> columns,
+        Expr filter,
+        List<Terms> terms,
+        List<Sieve> sieves,
+        List<Integer> output,
+        Optional<Since> since) {
+    /**
+     * Every row that a reader sees and one at an earlier number did not, and the other way round. After the columns comes a
+     * bigint: 1 for a row that appeared, and -1 for one that vanished. It fails with CUT_UNAVAILABLE if the earlier number has expired.
+     */
+    public static ScanSpec changes(List<Column> columns, Since since) {
+        List<Integer> all = IntStream.range(0, columns.size()).boxed().toList();
+        return new ScanSpec(columns, Expr.TRUE, List.of(), List.of(), all, Optional.of(since));
+    }
+
     public ScanSpec(List<Column> columns, Expr filter, List<Terms> terms, List<Integer> output) {
-        this(columns, filter, terms, List.of(), output);
+        this(columns, filter, terms, List.of(), output, Optional.empty());
     }
 
     public ScanSpec withTerms(List<Terms> others) {
-        return new ScanSpec(columns, filter, others, sieves, output);
+        return new ScanSpec(columns, filter, others, sieves, output, since);
     }
 
     public ScanSpec withSieves(List<Sieve> others) {
-        return new ScanSpec(columns, filter, terms, others, output);
+        return new ScanSpec(columns, filter, terms, others, output, since);
     }
+
+    /** A sequence number for each shard of the index. */
+    public record Since(long[] seqNos) {}
 
     /** Admits the values that a filter may contain, and never NULL. It has no terms, so the cap on them does not apply. */
     public record Sieve(int column, BloomFilter filter) {}

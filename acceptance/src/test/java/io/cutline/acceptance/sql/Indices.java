@@ -46,6 +46,20 @@ final class Indices {
         send(table, second);
     }
 
+    /** Writes only the documents in which the two differ. */
+    void change(Table from, Table to) {
+        List<String> items = new ArrayList<>();
+        for (int row = 0; row < Math.max(from.rows().size(), to.rows().size()); row++) {
+            if (row >= to.rows().size()) {
+                items.add(action("delete", row));
+            } else if (row >= from.rows().size()
+                    || !from.rows().get(row).equals(to.rows().get(row))) {
+                items.add(item("index", row, to.document(row)));
+            }
+        }
+        send(to, items);
+    }
+
     void drop(Table table) {
         rest.delete("/" + table.name()).require();
     }

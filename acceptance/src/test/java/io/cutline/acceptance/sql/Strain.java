@@ -10,11 +10,14 @@ enum Strain {
     /** A driving side of two rows is divided among nodes. */
     DIVIDED,
     /** Both, with room enough that one query mixes tables in memory and on disk. */
-    MIXED;
+    MIXED,
+    /** Every repeated query is answered from what its owner keeps, whatever that costs. */
+    REUSED;
 
     Map<String, String> properties() {
         return switch (this) {
             case NONE -> Map.of();
+            case REUSED -> Map.of("cutline.reuse_eager", "true");
             case SPILLING -> Map.of("cutline.spill_above", "256");
             case DIVIDED -> Map.of("cutline.share_rows", "1");
             case MIXED -> Map.of("cutline.spill_above", "16384", "cutline.share_rows", "8");
@@ -23,6 +26,6 @@ enum Strain {
 
     /** Under strain, every other client sends all its keys as filters. */
     String keyTravel(int client) {
-        return this != NONE && client % 2 == 0 ? "filter" : "auto";
+        return this != NONE && this != REUSED && client % 2 == 0 ? "filter" : "auto";
     }
 }

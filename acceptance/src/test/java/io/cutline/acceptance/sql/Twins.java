@@ -48,6 +48,10 @@ final class Twins implements AutoCloseable {
         this.strain = strain;
         LocalCluster.Builder builder = LocalCluster.ofNodes(NODES).heap("1g");
         strain.properties().forEach(builder::property);
+        if (strain != Strain.NONE && strain != Strain.REUSED) {
+            // A query that is asked again, to be explained, must take the same path again.
+            builder.property("cutline.reuse_memory", "0");
+        }
         cluster = builder.start();
         indices = new Indices(cluster.rest(0));
     }
@@ -71,6 +75,20 @@ final class Twins implements AutoCloseable {
             return table;
         });
         cluster.awaitGreen();
+    }
+
+    /** Gives the tables that are loaded other rows. The indices stay, and take the difference as writes. */
+    void change(List<Table> tables) throws SQLException {
+        for (int i = 0; i < tables.size(); i++) {
+            postgres.drop(loaded.get(i));
+            postgres.load(tables.get(i));
+            indices.change(loaded.get(i), tables.get(i));
+        }
+        loaded = tables;
+    }
+
+    List<Table> loaded() {
+        return loaded;
     }
 
     /** Asks both systems each query, spreading the queries over the nodes. The result is in the queries' order. */

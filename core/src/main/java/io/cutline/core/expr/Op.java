@@ -28,6 +28,8 @@ public enum Op {
     CAST,
     /** A numeric, a precision and a scale: what a cast to {@code numeric(p, s)} adds. */
     FIT_NUMERIC,
+    /** A double as a numeric, with every digit and not the fifteen that a cast keeps. SQL has no name for it. */
+    EXACT_NUMERIC,
     /** The text, then the words. */
     MATCH,
     /** A scalar subquery's count of rows, then its value. Gives the value, or an error for a count above one. */

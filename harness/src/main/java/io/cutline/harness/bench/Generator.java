@@ -44,7 +44,7 @@ final class Generator implements AutoCloseable {
         this.fault = fault;
         random = new SplittableRandom(new SplittableRandom(seed).nextLong() + traffic.share.index()).split();
         Dataset data = records.dataset();
-        queryMix = traffic.mix(data);
+        queryMix = traffic.mix(data, seed);
         var writeMix = new WriteMix(data, traffic.share, random.split());
         WriteLog.forEachOrder(records.writeLogs(), writeMix::recall);
         queries = new QueryLoad(router, traffic.settings());

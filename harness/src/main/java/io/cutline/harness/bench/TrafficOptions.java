@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -57,6 +58,12 @@ final class TrafficOptions {
     Map<QueryKind, Double> queries = new EnumMap<>(QueryKind.class);
 
     @Option(
+            names = "--dashboards",
+            paramLabel = "N",
+            description = "Repeats N queries drawn from the mix by the seed, in place of fresh parameters.")
+    Optional<Integer> dashboards;
+
+    @Option(
             names = "--generator",
             paramLabel = "I/N",
             showDefaultValue = Visibility.NEVER,
@@ -74,8 +81,11 @@ final class TrafficOptions {
         return joinRate.orElse(profile == Profile.EXPLOSION ? EXPLOSION_JOIN_RATE : JOIN_RATE);
     }
 
-    QueryMix mix(Dataset data) {
-        return queries.isEmpty() ? new QueryMix(data) : new QueryMix(data, queries);
+    QueryMix mix(Dataset data, long seed) {
+        QueryMix fresh = queries.isEmpty() ? new QueryMix(data) : new QueryMix(data, queries);
+        return dashboards
+                .map(count -> fresh.repeating(count, new SplittableRandom(seed)))
+                .orElse(fresh);
     }
 
     QueryLoad.Settings settings() {

@@ -17,7 +17,7 @@ import java.util.List;
 
 /** What differs between runs of one plan. */
 public record Binding(List<Expr.Literal> params, long nowMicros) {
-    Expr bind(Expr expr) {
+    public Expr bind(Expr expr) {
         return Folding.fold(Exprs.bind(expr, params, nowMicros));
     }
 
@@ -35,7 +35,7 @@ public record Binding(List<Expr.Literal> params, long nowMicros) {
         return new Batch(values.rows().size(), columns);
     }
 
-    Step.Limit bind(Expr offset, Expr limit) {
+    public Step.Limit bind(Expr offset, Expr limit) {
         return new Step.Limit(
                 count(offset, 0, ErrorCode.NEGATIVE_OFFSET, "OFFSET"),
                 count(limit, Step.ALL, ErrorCode.NEGATIVE_LIMIT, "LIMIT"));

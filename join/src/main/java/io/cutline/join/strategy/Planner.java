@@ -41,6 +41,10 @@ public final class Planner {
         return new Strategy(planner.tables, answer);
     }
 
+    public static Estimate estimate(Plan plan, Binding binding, Counts counts) {
+        return new Estimates(binding, counts).of(plan, List.of());
+    }
+
     Flow flow(Plan plan, List<Demand> demands) {
         return switch (plan) {
             case Plan.Scan scan -> scan(scan, demands);

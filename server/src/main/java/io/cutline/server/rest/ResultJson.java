@@ -86,6 +86,7 @@ final class ResultJson {
 
     private static void stats(JsonGenerator json, Execution.Stats stats) throws IOException {
         json.writeObjectFieldStart("stats");
+        json.writeStringField("reuse", stats.reuse().toString());
         json.writeNumberField("keys_pushed", stats.keysPushed());
         json.writeObjectFieldStart("docs_visited");
         for (var visited : new TreeMap<>(stats.docsVisited()).entrySet()) {

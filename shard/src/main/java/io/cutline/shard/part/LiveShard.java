@@ -12,6 +12,9 @@ public interface LiveShard {
 
     Shard.Opened openReader(long seqNo);
 
+    /** No reader opens below this number. It only rises. */
+    long floorSeqNo();
+
     long count();
 
     boolean isClosed();

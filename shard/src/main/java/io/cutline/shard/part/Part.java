@@ -15,6 +15,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
 
     private final int shard;
     private final Supersessions supersessions = new Supersessions();
+    private final Endings endings = new Endings(supersessions);
     private final PartColumns columns;
 
     Part(ColumnCache cache, int shard) {
@@ -58,6 +59,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
 
     public final Supersessions supersessions() {
         return supersessions;
+    }
+
+    public final Endings endings() {
+        return endings;
     }
 
     public final PartColumns columns() {

@@ -103,7 +103,7 @@ final class EntryApplier {
     private Version supersede(Newest old, int documentsAdded) {
         progress = progress.afterWrite(documentsAdded);
         if (old instanceof Newest.Row row) {
-            row.part().supersessions().mark(row.row(), progress.maxSeqNo());
+            row.part().endings().add(row.row(), progress.maxSeqNo());
         }
         return new Version(
                 progress.maxSeqNo(), term, old == null ? 1 : old.version().number() + 1);

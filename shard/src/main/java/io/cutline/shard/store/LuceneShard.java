@@ -122,6 +122,11 @@ final class LuceneShard implements Shard, LiveShard {
         return new Opened.Ready(new PartsReader(this, seqNo, acquired.parts(), () -> release(acquired)));
     }
 
+    @Override
+    public long floorSeqNo() {
+        return retention.floor();
+    }
+
     /** The last reader of an old view unmaps and deletes its files, which a query should not wait for. */
     private void release(View view) {
         if (state.isCurrent(view) || closed) {

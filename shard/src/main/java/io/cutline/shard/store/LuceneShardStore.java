@@ -8,6 +8,7 @@ import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Shelf;
 import io.cutline.shard.projection.Projections;
+import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
 import java.io.Closeable;
 import java.io.IOException;
@@ -97,6 +98,13 @@ public final class LuceneShardStore implements ShardStore {
                 throw ErrorCode.TOO_MANY_TERMS.error(
                         "a filter has ", terms.values().size(), " terms, and the index's max_terms_count is ", cap);
             }
+        }
+        if (spec.since().isPresent()) {
+            return new ChangeScanner(
+                    spec.columns().stream()
+                            .map(column -> workshop.cache().field(index, column))
+                            .toList(),
+                    spec.since().get());
         }
         return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
     }

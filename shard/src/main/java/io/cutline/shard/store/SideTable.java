@@ -71,7 +71,7 @@ final class SideTable {
             }
             if (row < target.rows()) {
                 if (target.seqNo(row) == seqNo) {
-                    target.supersessions().mark(row, at);
+                    target.endings().inherit(row, at);
                 }
                 return;
             }

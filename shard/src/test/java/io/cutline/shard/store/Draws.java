@@ -83,7 +83,8 @@ final class Draws {
                 Exprs.and(conjuncts),
                 terms,
                 Stream.generate(this::sieve).limit(random.nextInt(4) / 3).toList(),
-                IntStream.range(0, COLUMNS.size()).boxed().toList());
+                IntStream.range(0, COLUMNS.size()).boxed().toList(),
+                Optional.empty());
     }
 
     /** As {@link #spec}, with one more list, on a column of many values. */

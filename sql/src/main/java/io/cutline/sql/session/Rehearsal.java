@@ -68,7 +68,8 @@ public final class Rehearsal {
         if (leftMillis <= 0) {
             return false;
         }
-        Settings settings = new Settings(Map.of("statement_timeout", String.valueOf(leftMillis)));
+        Settings settings =
+                new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
         try (SqlSession session = new SqlSession(host, settings)) {
             Prepared query = session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));
             // One batch is enough, however long the answer.

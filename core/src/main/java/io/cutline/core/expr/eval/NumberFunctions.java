@@ -60,6 +60,7 @@ final class NumberFunctions {
             case ROUND -> rounding(RoundingMode.HALF_UP);
             case TRUNC -> rounding(RoundingMode.DOWN);
             case FIT_NUMERIC -> a -> Numerics.fit(a.numeric(0), a.whole(1), a.whole(2));
+            case EXACT_NUMERIC -> a -> new BigDecimal(finite(a.real(0)));
             case POWER -> a -> NumericPowers.power(a.numeric(0), a.numeric(1));
             case SQRT -> a -> NumericPowers.sqrt(a.numeric(0));
             case EXP -> a -> NumericPowers.exp(a.numeric(0));
@@ -101,6 +102,14 @@ final class NumberFunctions {
             case ATAN2 -> a -> Math.atan2(a.real(0), a.real(1));
             default -> null;
         };
+    }
+
+    /** No numeric is infinite, or a negative zero. */
+    private static double finite(double value) {
+        if (!Double.isFinite(value) || Double.compare(value, -0.0) == 0) {
+            throw ErrorCode.OUT_OF_RANGE.error("cannot convert ", value, " to numeric");
+        }
+        return value;
     }
 
     private static double within(double limit, double value) {

@@ -1,0 +1,51 @@
+package io.cutline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The random joins again and again, with the cache on and writes to every table in between. */
+class RepeatedQueriesTest {
+    private static final int ROUNDS = Integer.getInteger("cutline.sql.rounds", 5);
+
+    @Test
+    void everyPatchedAnswerEqualsPostgres() throws IOException, SQLException {
+        try (Twins twins = new Twins(Strain.REUSED)) {
+            for (long seed : Dice.seeds().toArray()) {
+                Dice dice = new Dice(seed);
+                List<Query> queries = RandomJoinsTest.run(seed, Layout.ORDINARY, twins);
+                for (int round = 1; round <= ROUNDS; round++) {
+                    change(twins, dice);
+                    new Report("repeat " + round + ", seed " + seed, twins.compare(queries))
+                            .expect(Comparison.Verdict.WRONG, 0)
+                            .expect(Comparison.Verdict.REFUSED, 0);
+                }
+                change(twins, dice);
+                long patched = queries.stream()
+                        .map(twins::overHttp)
+                        .filter(reply -> reply.contains("\"reuse\":\"patched\""))
+                        .count();
+                System.out.printf("%d of %d queries are patched%n", patched, queries.size());
+                assertThat(patched).isGreaterThan(queries.size() / 5);
+            }
+        }
+    }
+
+    /** Replaces some rows, and ends each table at a new place. */
+    private static void change(Twins twins, Dice dice) throws SQLException {
+        List<Table> changed = new ArrayList<>();
+        for (Table fresh : RandomTables.generate(dice)) {
+            List<List<Object>> old = twins.loaded().get(changed.size()).rows();
+            List<List<Object>> rows = new ArrayList<>();
+            for (int row = 0; row < fresh.rows().size() && (row < 0.8 * old.size() || dice.percent(90)); row++) {
+                rows.add((row < old.size() && dice.percent(85) ? old : fresh.rows()).get(row));
+            }
+            changed.add(new Table(fresh.name(), fresh.fields(), rows));
+        }
+        twins.change(changed);
+    }
+}

@@ -1,0 +1,195 @@
+package io.cutline.join.reuse;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.join.Engine;
+import io.cutline.join.Execution;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One query with the cache on. It takes a whole answer from the owner, or else runs in the ordinary way and is noted. */
+final class ReusingRun implements Execution {
+    /** Sending a longer answer costs about as much as computing it. */
+    private static final long MOST_ANSWER_BYTES = 8 << 20;
+
+    /** An owner that answers pings is waited for no longer than this, plus a few times what the query took without it. */
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(200);
+
+    private static final int PATIENCE_IN_RUNS = 4;
+    private static final Duration LONGEST_SILENCE = Duration.ofMillis(50);
+    private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    private final ReusingEngine engine;
+    private final Engine.Query query;
+
+    /** Cancelled with the query. */
+    private final CompletableFuture<Repeat.Reply> reply = new CompletableFuture<>();
+
+    private Optional<BoundQuery> bound = Optional.empty();
+    private Execution plain;
+    private CutlineException cancelled;
+    private volatile Repeat.Answered answered;
+    private Iterator<Batch> answer;
+    private List<String> notes = List.of();
+    private long plainSinceNanos;
+    private long plainBytes;
+    private boolean started;
+
+    ReusingRun(ReusingEngine engine, Engine.Query query) {
+        this.engine = engine;
+        this.query = query;
+    }
+
+    @Override
+    public Optional<Batch> next() {
+        if (!started) {
+            started = true;
+            start();
+        }
+        throwIfCancelled();
+        if (answer != null) {
+            return answer.hasNext() ? Optional.of(answer.next()) : Optional.empty();
+        }
+        Optional<Batch> rows = plain.next();
+        if (rows.isEmpty()) {
+            bound.ifPresent(this::note);
+        } else if (plainBytes <= MOST_ANSWER_BYTES) {
+            plainBytes += rows.get().sizeInBytes();
+        }
+        return rows;
+    }
+
+    private void start() {
+        bound = bind();
+        Optional<Repeat.Run> last =
+                bound.flatMap(known -> engine.sightings.last(known.key().hashCode()));
+        if (last.isPresent()) {
+            String owner = engine.ownerOf(bound.orElseThrow());
+            switch (ask(owner, new Repeat(bound.orElseThrow().query(), last.get()))) {
+                case Repeat.Answered rows -> {
+                    answered = rows;
+                    answer = rows.rows().iterator();
+                    notes = Stream.concat(
+                                    Stream.of("Reuse on " + owner + ": "
+                                            + rows.stats().reuse()),
+                                    rows.analysis().stream())
+                            .toList();
+                    return;
+                }
+                case Repeat.Declined(String why) -> notes = List.of("No reuse on " + owner + ": " + why);
+            }
+        }
+        plainSinceNanos = engine.host.scheduler().nanoTime();
+        startPlain();
+    }
+
+    private Optional<BoundQuery> bind() {
+        try {
+            return BoundQuery.of(query);
+        } catch (CutlineException | StackOverflowError _) {
+            // The ordinary run says what is wrong with the query.
+            return Optional.empty();
+        }
+    }
+
+    private synchronized void startPlain() {
+        throwIfCancelled();
+        plain = engine.plain.start(query);
+    }
+
+    /** An owner that is given up on may finish, for the next to ask. Only cancelling the query stops it. */
+    private Repeat.Reply ask(String owner, Repeat repeat) {
+        if (isUnwell(owner)) {
+            return new Repeat.Declined("it is not answering");
+        }
+        CompletableFuture<Repeat.Reply> call = engine.host.transport().call(owner, Repeat.ASK, repeat, CALL_TIMEOUT);
+        call.whenComplete((given, error) -> reply.complete(
+                error == null
+                        ? given
+                        : new Repeat.Declined(CutlineException.of(error).getMessage())));
+        Scheduler clock = engine.host.scheduler();
+        watch(
+                owner,
+                clock.nanoTime()
+                        + LEAST_PATIENCE.toNanos()
+                        + PATIENCE_IN_RUNS * repeat.last().tookNanos());
+        try {
+            return reply.join();
+        } catch (CancellationException _) {
+            call.cancel(false);
+            return new Repeat.Declined("the query was cancelled");
+        }
+    }
+
+    private void watch(String owner, long untilNanos) {
+        Scheduler clock = engine.host.scheduler();
+        Scheduler.Timer timer = clock.schedule(WATCH_PAUSE, () -> {
+            boolean late = !engine.settings.eager() && clock.nanoTime() - untilNanos > 0;
+            if (late || isUnwell(owner)) {
+                reply.complete(new Repeat.Declined("it took too long"));
+            } else {
+                watch(owner, untilNanos);
+            }
+        });
+        reply.whenComplete((_, _) -> timer.cancel());
+    }
+
+    private boolean isUnwell(String owner) {
+        return !engine.settings.eager() && engine.plain.silenceOf(owner).compareTo(LONGEST_SILENCE) > 0;
+    }
+
+    private void note(BoundQuery known) {
+        if (plainBytes <= MOST_ANSWER_BYTES) {
+            long tookNanos = engine.host.scheduler().nanoTime() - plainSinceNanos;
+            long cost = Costs.of(plain.stats(), query.indices().size());
+            engine.sightings.note(known.key().hashCode(), new Repeat.Run(cost, tookNanos, Numbers.writes(query)));
+        }
+    }
+
+    private synchronized void throwIfCancelled() {
+        if (cancelled != null) {
+            throw cancelled;
+        }
+    }
+
+    @Override
+    public synchronized void cancel(CutlineException reason) {
+        cancelled = cancelled == null ? reason : cancelled;
+        if (!reply.isDone()) {
+            reply.cancel(false);
+        }
+        if (plain != null) {
+            plain.cancel(reason);
+        }
+    }
+
+    @Override
+    public synchronized Stats stats() {
+        if (answered != null) {
+            return answered.stats();
+        }
+        return plain == null ? Stats.NONE : plain.stats();
+    }
+
+    @Override
+    public List<String> analysis() {
+        return Stream.concat((answered == null ? plain.analysis() : engine.explain(query)).stream(), notes.stream())
+                .toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (plain != null) {
+            plain.close();
+        }
+        cancel(ErrorCode.CANCELLED.error("the query was closed"));
+    }
+}

@@ -1,0 +1,146 @@
+package io.cutline.join.reuse;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.cut.Cut;
+import io.cutline.join.Engine;
+import io.cutline.join.Execution;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.plan.Plan;
+import io.cutline.join.view.Changes;
+import io.cutline.join.view.Pass;
+import io.cutline.join.worker.Fragment;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One build or patch of an answer. It runs plans for the views, and adds up what that costs. */
+final class Work implements Pass, AutoCloseable {
+    /** What a row takes for as long as it is handled. */
+    private static final int BYTES_PER_ROW = 50;
+
+    private final Owner owner;
+    private final Engine.Query query;
+    private final Map<Fragment.Target, Numbers> old;
+    private final long mostCost;
+    private final CompletableFuture<?> wanted;
+    private final Memory memory;
+    private Execution.Stats stats;
+    private long cost;
+    private long changes;
+    private int runs;
+
+    /** @param wanted is done once nobody waits */
+    Work(
+            Owner owner,
+            Engine.Query query,
+            Map<Fragment.Target, Numbers> old,
+            long mostCost,
+            CompletableFuture<?> wanted) {
+        this.owner = owner;
+        this.query = query;
+        this.old = old;
+        this.mostCost = mostCost;
+        this.wanted = wanted;
+        memory = owner.memory.part();
+        Map<String, Long> noDocuments = new TreeMap<>();
+        query.indices().keySet().forEach(index -> noDocuments.put(index, 0L));
+        stats = new Execution.Stats(0, noDocuments, 0, 0, 0, 0);
+    }
+
+    @Override
+    public List<Batch> run(Plan plan) {
+        runs++;
+        Execution run = owner.engine.start(BoundQuery.with(query, plan));
+        List<Batch> rows = drain(run, batch -> handle(batch.rows()));
+        spend(Costs.of(run.stats(), 1));
+        return rows;
+    }
+
+    @Override
+    public double estimateRows(Plan plan) {
+        return owner.engine.estimateRows(BoundQuery.with(query, plan));
+    }
+
+    @Override
+    public boolean hasRoomFor(double bytes) {
+        return owner.hasRoomFor(bytes);
+    }
+
+    @Override
+    public List<Changes> changes(String name, List<Column> columns) {
+        IndexInfo index = query.indices().get(name);
+        List<Changes> pieces = owner.feed(index)
+                .between(
+                        old.get(new Fragment.Target(index)),
+                        Numbers.of(query.cut(), index),
+                        columns,
+                        (from, to, all) -> fetch(index, from, to, all));
+        long count = pieces.stream().mapToLong(piece -> piece.weights().length).sum();
+        changes += count;
+        spend(Costs.PER_CHANGE * count);
+        return pieces;
+    }
+
+    private List<Batch> fetch(IndexInfo index, Numbers from, Numbers to, List<Column> columns) {
+        Cut cut = new Cut(query.cut().id(), Map.of(index.uuid(), new Cut.Numbers(index.epoch(), to.seqNos())));
+        var at = new Engine.Query(query.plan(), List.of(), query.indices(), cut, false, query.keyTravel());
+        return drain(
+                owner.engine.scan(at, index.name(), ScanSpec.changes(columns, new ScanSpec.Since(from.seqNos()))),
+                _ -> {});
+    }
+
+    private List<Batch> drain(Execution run, Consumer<Batch> each) {
+        try (run) {
+            wanted.whenComplete((_, _) -> run.close());
+            List<Batch> rows = new ArrayList<>();
+            for (Optional<Batch> batch = run.next(); batch.isPresent(); batch = run.next()) {
+                memory.add(batch.get().sizeInBytes());
+                each.accept(batch.get());
+                rows.add(batch.get());
+            }
+            stats = stats.plus(run.stats());
+            return rows;
+        }
+    }
+
+    @Override
+    public void handle(long rows) {
+        if (wanted.isDone()) {
+            throw ErrorCode.CANCELLED.error("the query was cancelled");
+        }
+        spend(Costs.PER_ROW_HANDLED * rows);
+        memory.add(BYTES_PER_ROW * rows);
+    }
+
+    private void spend(long more) {
+        cost += more;
+        if (cost > mostCost) {
+            throw ErrorCode.OVERLOADED.error("patching its answer costs more than running it");
+        }
+    }
+
+    long cost() {
+        return cost;
+    }
+
+    Execution.Stats stats() {
+        return stats;
+    }
+
+    String summary() {
+        return "changed rows read=" + changes + ", look-ups=" + runs + ", keys=" + stats.keysPushed();
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+}

@@ -1,0 +1,184 @@
+package io.cutline.join.view;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.join.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * A join of any kind but FULL. Each of those treats every left row by itself, so with L and R as the sides,
+ *
+ * <pre>change = (change of L) join (new R) + (old L) join (new R) - (old L) join (old R)</pre>
+ *
+ * where the last two cancel except at the keys of R's changes. Old rows are the new ones less the changes, so no old cut is read.
+ * The smaller side is kept. The other is fetched for the keys that changed in the first, which is all that goes to the shards.
+ */
+final class JoinView implements View {
+    private static final int BYTES_PER_ROW = 300;
+
+    private enum Kept {
+        NEITHER,
+        LEFT,
+        RIGHT,
+        /** The left side, and the right's rows under its keys: one vanishing does not say whether it was a left row's last match. */
+        LEFT_AND_MATCHES
+    }
+
+    private final Plan.Join join;
+    private final Side left;
+    private final Side right;
+    private final Kept kept;
+
+    JoinView(Plan.Join join, Views views) {
+        this.join = join;
+        List<Boolean> nullsMatch =
+                join.keys().stream().map(Plan.Join.Key::nullsMatch).toList();
+        boolean counted = !Pairs.hasBothSides(join)
+                && join.residual().equals(Expr.TRUE)
+                && !join.right().types().isEmpty();
+        left = new Side(
+                join.left(),
+                new Keys(join.keys().stream().map(Plan.Join.Key::left).toList(), nullsMatch),
+                false,
+                views);
+        right = new Side(
+                join.right(),
+                new Keys(join.keys().stream().map(Plan.Join.Key::right).toList(), nullsMatch),
+                counted,
+                views);
+        Pass pass = views.pass();
+        kept = choose(pass);
+        if (keepsLeft()) {
+            left.keep(left.fetch(join.left(), pass));
+        }
+        if (kept == Kept.RIGHT || kept == Kept.LEFT_AND_MATCHES) {
+            right.keep(right.fetch(
+                    kept == Kept.RIGHT ? join.right() : Rewrites.flipped(join, Plan.Join.Kind.SEMI, Expr.TRUE), pass));
+        }
+    }
+
+    private Kept choose(Pass pass) {
+        double leftRows = pass.estimateRows(join.left());
+        double rightRows = pass.estimateRows(join.right());
+        if (!pass.hasRoomFor(BYTES_PER_ROW * Math.min(leftRows, rightRows))) {
+            return Kept.NEITHER;
+        }
+        if (rightRows <= leftRows) {
+            return Kept.RIGHT;
+        }
+        return isInner() ? Kept.LEFT : Kept.LEFT_AND_MATCHES;
+    }
+
+    private boolean isInner() {
+        return join.kind() == Plan.Join.Kind.INNER;
+    }
+
+    private boolean keepsLeft() {
+        return kept == Kept.LEFT || kept == Kept.LEFT_AND_MATCHES;
+    }
+
+    @Override
+    public List<Changes> advance(Pass pass, Expr wanted) {
+        BitSet columns = Exprs.columns(wanted);
+        int width = join.left().types().size();
+        Expr ofLeft = !keepsLeft() && columns.length() <= width ? wanted : Expr.TRUE;
+        Expr ofRight = isInner() && kept != Kept.RIGHT && columns.nextSetBit(0) >= width
+                ? Exprs.remap(wanted, column -> column - width)
+                : Expr.TRUE;
+        Patch patch = new Patch(pass, left.view.advance(pass, ofLeft), right.view.advance(pass, ofRight));
+        patch.updateKept();
+        List<Changes> output = patch.output(ofLeft, ofRight);
+        patch.forgetUnmatched();
+        return output;
+    }
+
+    private final class Patch {
+        private final Pass pass;
+        private final Map<Object, Bag> onLeft;
+        private final Map<Object, Bag> onRight;
+
+        /** Most changes to a large side have no partner in the kept one, and cost only a look-up. */
+        Patch(Pass pass, List<Changes> leftChanges, List<Changes> rightChanges) {
+            this.pass = pass;
+            Predicate<Object> matchable = key -> key != Keys.Special.UNMATCHABLE;
+            if (keepsLeft()) {
+                onLeft = left.byKey(leftChanges, _ -> true, pass);
+                onRight = right.byKey(rightChanges, matchable.and(among(left.kept(), onLeft)), pass);
+            } else {
+                onRight = right.byKey(rightChanges, matchable, pass);
+                boolean needsPartner = kept == Kept.RIGHT && !Pairs.keepsUnmatched(join);
+                onLeft = left.byKey(leftChanges, needsPartner ? among(right.kept(), onRight) : _ -> true, pass);
+            }
+        }
+
+        private static Predicate<Object> among(Map<Object, Bag> rows, Map<Object, Bag> changes) {
+            return key -> rows.containsKey(key) || changes.containsKey(key);
+        }
+
+        void updateKept() {
+            if (kept == Kept.LEFT_AND_MATCHES) {
+                Map<Object, Bag> known = new HashMap<>(onRight);
+                known.keySet().removeIf(key -> !left.kept().containsKey(key));
+                right.keep(known);
+                right.keep(
+                        right.fetch(keyValues(left, onLeft, key -> !left.kept().containsKey(key)), Expr.TRUE, pass));
+            }
+            if (keepsLeft()) {
+                left.keep(onLeft);
+            } else if (kept == Kept.RIGHT) {
+                right.keep(onRight);
+            }
+        }
+
+        List<Changes> output(Expr ofLeft, Expr ofRight) {
+            Map<Object, Bag> newLeft =
+                    keepsLeft() ? left.kept() : left.fetch(keyValues(right, onRight, _ -> true), ofLeft, pass);
+            Map<Object, Bag> newRight =
+                    kept == Kept.RIGHT || kept == Kept.LEFT_AND_MATCHES ? right.kept() : fetchRight(ofRight);
+            Pairs pairs = new Pairs(join, pass);
+            onLeft.forEach((key, change) -> pairs.add(change, newRight.getOrDefault(key, Side.NO_ROWS), 1));
+            onRight.forEach((key, change) -> {
+                Bag oldLeft = newLeft.getOrDefault(key, Side.NO_ROWS).before(onLeft.get(key));
+                if (isInner()) {
+                    pairs.add(oldLeft, change, 1);
+                } else if (!oldLeft.isEmpty()) {
+                    Bag rows = newRight.getOrDefault(key, Side.NO_ROWS);
+                    pairs.add(oldLeft, rows, 1);
+                    pairs.add(oldLeft, rows.before(change), -1);
+                }
+            });
+            return pairs.finish();
+        }
+
+        private Map<Object, Bag> fetchRight(Expr wanted) {
+            List<List<Object>> values = keyValues(left, onLeft, _ -> true);
+            if (!isInner()) {
+                values.addAll(keyValues(right, onRight, _ -> true));
+            }
+            return right.fetch(values, wanted, pass);
+        }
+
+        private static List<List<Object>> keyValues(Side side, Map<Object, Bag> changes, Predicate<Object> needed) {
+            List<List<Object>> values = new ArrayList<>();
+            changes.forEach((key, change) -> {
+                if (key != Keys.Special.UNMATCHABLE && needed.test(key)) {
+                    values.add(side.keys.values(change.anyRow()));
+                }
+            });
+            return values;
+        }
+
+        void forgetUnmatched() {
+            if (kept == Kept.LEFT_AND_MATCHES) {
+                onLeft.keySet().stream()
+                        .filter(key -> !left.kept().containsKey(key))
+                        .forEach(right::forget);
+            }
+        }
+    }
+}

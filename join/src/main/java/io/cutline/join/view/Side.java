@@ -1,0 +1,95 @@
+package io.cutline.join.view;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.plan.Plan;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** One input of a join: its changes by key, and such of its rows as are kept. */
+final class Side {
+    /** Never changed. */
+    static final Bag NO_ROWS = new Bag();
+
+    final Plan plan;
+    final View view;
+    final Keys keys;
+
+    /** Whether equal rows are fetched as one with a count, which is all that a semi or anti join without a residual needs. */
+    private final boolean counted;
+
+    private final Memory memory;
+    private final Map<Object, Bag> kept = new HashMap<>();
+    private long bytes;
+
+    Side(Plan plan, Keys keys, boolean counted, Views views) {
+        this.plan = plan;
+        this.keys = keys;
+        this.counted = counted;
+        view = views.of(plan);
+        memory = views.memory().part();
+    }
+
+    /** The changes under each key that is of interest, unless they cancel. */
+    Map<Object, Bag> byKey(List<Changes> pieces, Predicate<Object> interesting, Pass pass) {
+        Map<Object, Bag> byKey = new HashMap<>();
+        for (Changes changes : pieces) {
+            int taken = 0;
+            for (int row = 0; row < changes.size(); row++) {
+                Object key = keys.of(changes.rows(), row);
+                if (interesting.test(key)) {
+                    byKey.computeIfAbsent(key, _ -> new Bag()).add(changes.row(row), changes.weights()[row]);
+                    taken++;
+                }
+            }
+            pass.handle(taken);
+        }
+        byKey.values().removeIf(Bag::isEmpty);
+        return byKey;
+    }
+
+    /** Runs a plan that gives some of this side's rows. */
+    Map<Object, Bag> fetch(Plan some, Pass pass) {
+        List<Integer> all = Rewrites.positions(plan.types().size());
+        List<Changes> rows = counted
+                ? pass.run(new Plan.Aggregate(some, all, List.of(Rewrites.countRows()))).stream()
+                        .map(Changes::ofWeighted)
+                        .toList()
+                : pass.run(some).stream().map(Changes::appearing).toList();
+        return byKey(rows, key -> key != Keys.Special.UNMATCHABLE, pass);
+    }
+
+    /** The rows that have these values in their key columns, and may be wanted. */
+    Map<Object, Bag> fetch(Collection<List<Object>> values, Expr wanted, Pass pass) {
+        return values.isEmpty()
+                ? Map.of()
+                : fetch(Rewrites.withKeys(Rewrites.filtered(plan, wanted), keys.columns(), values), pass);
+    }
+
+    Map<Object, Bag> kept() {
+        return kept;
+    }
+
+    void keep(Map<Object, Bag> changes) {
+        changes.forEach((key, change) -> {
+            if (key != Keys.Special.UNMATCHABLE) {
+                Bag rows = kept.computeIfAbsent(key, _ -> new Bag());
+                bytes -= rows.sizeInBytes();
+                rows.add(change, 1);
+                bytes += rows.sizeInBytes();
+                if (rows.isEmpty()) {
+                    kept.remove(key);
+                }
+            }
+        });
+        memory.set(bytes);
+    }
+
+    void forget(Object key) {
+        Bag rows = kept.remove(key);
+        bytes -= rows == null ? 0 : rows.sizeInBytes();
+    }
+}

@@ -1,0 +1,97 @@
+package io.cutline.join.view;
+
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.join.operator.Memory;
+import io.cutline.join.plan.Plan;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** Builds the views of a plan. Those that keep nothing are here as well. */
+record Views(Pass pass, Memory memory) {
+    /** Whether the plan has a view. Only what no other view has to read again may differ from run to run. */
+    static boolean supports(Plan plan) {
+        return switch (plan) {
+            case Plan.Filter filter -> supports(filter.input());
+            case Plan.Project project -> supports(project.input());
+            case Plan.Aggregate aggregate -> isRepeatable(aggregate.input());
+            default -> isRepeatable(plan);
+        };
+    }
+
+    /** Whether it has a view, and every run at one cut gives the very rows that the view stands for. */
+    private static boolean isRepeatable(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan _, Plan.Values _ -> true;
+            case Plan.Filter filter -> isRepeatable(filter.input());
+            case Plan.Project project -> isRepeatable(project.input());
+            case Plan.Join join -> isRepeatable(join.left()) && isRepeatable(join.right());
+            case Plan.UnionAll union -> union.inputs().stream().allMatch(Views::isRepeatable);
+            case Plan.Aggregate aggregate -> Measure.isRepeatable(aggregate) && isRepeatable(aggregate.input());
+            default -> false;
+        };
+    }
+
+    View of(Plan plan) {
+        return switch (plan) {
+            case Plan.Scan scan -> scan(scan);
+            case Plan.Values _ -> (_, _) -> List.of();
+            case Plan.Filter filter -> filter(of(filter.input()), filter.condition());
+            case Plan.Project project -> project(of(project.input()), project.columns());
+            case Plan.Join join when join.kind() == Plan.Join.Kind.FULL -> of(Rewrites.withoutFull(join));
+            case Plan.Join join -> new JoinView(join, this);
+            case Plan.Aggregate aggregate -> new AggregateView(Rewrites.withoutDistinct(aggregate), this);
+            case Plan.UnionAll union ->
+                union(union.inputs().stream().map(this::of).toList());
+            default -> throw new IllegalArgumentException("no view for " + plan);
+        };
+    }
+
+    private static View scan(Plan.Scan scan) {
+        View index = (pass, _) -> pass.changes(scan.index(), scan.columns());
+        View passing = filter(index, scan.filter());
+        return (pass, wanted) ->
+                filter(passing, Exprs.remap(wanted, scan.output()::get)).advance(pass, Expr.TRUE).stream()
+                        .map(changes -> changes.columns(scan.output()))
+                        .toList();
+    }
+
+    private static View filter(View input, Expr condition) {
+        if (condition.equals(Expr.TRUE)) {
+            return input;
+        }
+        Evaluator test = Evaluator.compile(condition);
+        return new RowByRow(input, changes -> changes.filter(test), wanted -> wanted);
+    }
+
+    private static View project(View input, List<Expr> columns) {
+        List<Evaluator> compiled = columns.stream().map(Evaluator::compile).toList();
+        return new RowByRow(input, changes -> changes.project(compiled), wanted -> {
+            Expr below = Exprs.substitute(wanted, columns);
+            return Exprs.canFail(below) ? Expr.TRUE : below;
+        });
+    }
+
+    private static View union(List<View> inputs) {
+        return (pass, wanted) -> inputs.stream()
+                .flatMap(input -> input.advance(pass, wanted).stream())
+                .toList();
+    }
+
+    private record RowByRow(View input, UnaryOperator<Changes> step, UnaryOperator<Expr> onInput) implements View {
+        @Override
+        public List<Changes> advance(Pass pass, Expr wanted) {
+            return input.advance(pass, onInput.apply(wanted)).stream()
+                    .filter(changes -> changes.size() > 0)
+                    .map(step)
+                    .toList();
+        }
+
+        @Override
+        public Optional<Changes> held() {
+            return input.held().map(step);
+        }
+    }
+}
