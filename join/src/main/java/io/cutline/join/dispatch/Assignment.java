@@ -14,6 +14,9 @@ final class Assignment {
     /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
     private static final double NEW_NODE_NANOS = 4e6;
 
+    /** Enough to keep light scans away. A heavy one gains more from another node than it loses to a cold one. */
+    private static final double ON_TRIAL_NANOS = 1e8;
+
     private static final double SETBACK_NANOS = 1e12;
     private static final double SUSPECT_NANOS = 1e13;
 
@@ -87,6 +90,6 @@ final class Assignment {
         Peers.Peer peer = dispatcher.peers.get(node);
         NodeInfo info = state.nodes().get(node);
         boolean suspect = peer.isSuspect() || (info != null && !info.up());
-        return peer.waitNanos() + (suspect ? SUSPECT_NANOS : 0);
+        return peer.waitNanos() + (dispatcher.trials.isOn(node) ? ON_TRIAL_NANOS : 0) + (suspect ? SUSPECT_NANOS : 0);
     }
 }

@@ -23,6 +23,7 @@ public final class Dispatcher {
     final Scheduler scheduler;
     final Catalog catalog;
     final Peers peers;
+    final Trials trials;
     private final SequencedMap<Integer, Pace> paces = new LinkedHashMap<>(16, 0.75f, true);
     private double hedgesSaved = MOST_HEDGES_SAVED;
 
@@ -30,7 +31,8 @@ public final class Dispatcher {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
-        peers = new Peers(transport, scheduler);
+        trials = new Trials(this);
+        peers = new Peers(transport, scheduler, trials::begin);
     }
 
     /**

@@ -33,8 +33,6 @@ public final class FanOut implements AutoCloseable {
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SILENT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long DEAD_AFTER_NANOS = Duration.ofMillis(3500).toNanos();
-    /** Time allowed for a fragment to travel and be decoded. */
-    private static final long NANOS_PER_BYTE = 50;
 
     private final Dispatcher dispatcher;
     private final Dispatcher.Job job;
@@ -127,6 +125,9 @@ public final class FanOut implements AutoCloseable {
             dispatcher.earnHedge();
             send(node, parts);
         });
+        if (!idle.isEmpty() && traffic.bytesReceived() == 0) {
+            dispatcher.trials.offer(job, pace);
+        }
     }
 
     /** Copies may have moved since the query began. */
@@ -157,7 +158,7 @@ public final class FanOut implements AutoCloseable {
     private void send(String node, List<Part> parts) {
         Attempt attempt = requests.send(node, parts);
         traffic = traffic.sent(attempt.request.fragment().map(Packed::size).orElse(0));
-        watchAfter(FIRST_WATCH_NANOS, attempt);
+        watchAfter(Math.min(patienceNanos(attempt), FIRST_WATCH_NANOS), attempt);
         attempt.reply.whenCompleteAsync((reply, error) -> settle(attempt, reply, error), turnstile);
     }
 
@@ -207,7 +208,7 @@ public final class FanOut implements AutoCloseable {
         peer.heard();
         if (page.refusals().isEmpty()) {
             peer.delayed(Math.max(0, tookNanos - page.work().cpuNanos()));
-            pace.record(page.work(), asked.size());
+            pace.record(page.work(), asked.size(), tookNanos);
         } else {
             peer.delayed(tookNanos + FIRST_WATCH_NANOS);
             traffic = traffic.retried();
@@ -281,9 +282,7 @@ public final class FanOut implements AutoCloseable {
      * in an overloaded cluster every node is suspect by turns, but none is silent.
      */
     private void hedge(Attempt attempt, boolean suspect, boolean silent) {
-        long patienceNanos = pace.patienceNanos(attempt.request.cursors().size())
-                + NANOS_PER_BYTE * job.fragment().size();
-        if (!suspect && age(attempt) < patienceNanos) {
+        if (!suspect && age(attempt) < patienceNanos(attempt)) {
             return;
         }
         Assignment assignment = new Assignment(dispatcher, pace);
@@ -306,6 +305,11 @@ public final class FanOut implements AutoCloseable {
             memory.close();
             advance();
         }
+    }
+
+    private long patienceNanos(Attempt attempt) {
+        return pace.patienceNanos(
+                attempt.request.cursors().size(), job.fragment().size());
     }
 
     private long age(Attempt attempt) {

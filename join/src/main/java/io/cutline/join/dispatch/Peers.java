@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** What this node has seen of the workers: how long each keeps a request waiting, and which may be unwell. Thread-safe. */
 final class Peers {
@@ -21,9 +22,12 @@ final class Peers {
 
     private final Transport transport;
     private final Scheduler clock;
+    private final Consumer<String> away;
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
-    Peers(Transport transport, Scheduler clock) {
+    /** @param away is told each time that a node fails to answer */
+    Peers(Transport transport, Scheduler clock, Consumer<String> away) {
+        this.away = away;
         this.transport = transport;
         this.clock = clock;
     }
@@ -70,11 +74,12 @@ final class Peers {
 
         synchronized void failed() {
             pingsOwed = PINGS_TO_RECOVER;
+            away.accept(node);
         }
 
         /** About how long one more request would wait. */
         synchronized double waitNanos() {
-            return fadedDelayNanos() + openRequests * NANOS_PER_OPEN_REQUEST;
+            return fadedDelayNanos() + unansweredNanos() + openRequests * NANOS_PER_OPEN_REQUEST;
         }
 
         synchronized long silentNanos() {
@@ -105,7 +110,8 @@ final class Peers {
         /** Tells a node that is busy with a long scan from one that is paused or cut off. */
         void ping() {
             synchronized (this) {
-                if (pinging || clock.nanoTime() - pingedNanos < PING_PAUSE_NANOS) {
+                long pauseNanos = pingsOwed > 0 ? PING_PAUSE_NANOS : PING_PAUSE_NANOS / 5;
+                if (pinging || clock.nanoTime() - pingedNanos < pauseNanos) {
                     return;
                 }
                 pinging = true;
@@ -121,6 +127,8 @@ final class Peers {
             pinging = false;
             if (answered) {
                 heard();
+            } else {
+                away.accept(node);
             }
             boolean prompt = answered && clock.nanoTime() - pingedNanos <= PROMPT_NANOS;
             pingsOwed = prompt ? Math.max(0, pingsOwed - 1) : PINGS_TO_RECOVER;

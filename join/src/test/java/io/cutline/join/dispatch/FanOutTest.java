@@ -155,8 +155,36 @@ class FanOutTest {
         SimulatedScans scans = new SimulatedScans(3);
         scans.sim.network().slowDown(warmUp(scans), Duration.ofMillis(300));
         scans.load(500, BETWEEN_SCANS);
-        assertThat(exact(scans, "slow").stream().filter(result -> result.took().toMillis() > 15))
+        assertThat(exact(scans, "slow").stream()
+                        .filter(result -> result.took().toMillis() > 15
+                                || result.traffic().hedges() > 0))
                 .hasSizeBetween(1, 10);
+    }
+
+    @Test
+    void theWaitForAHedgeFollowsWhatIsUsual() {
+        SimulatedScans scans = new SimulatedScans(9);
+        scans.node(warmUp(scans)).pause();
+        scans.load(100, BETWEEN_SCANS);
+        assertThat(exact(scans, "paused"))
+                .anyMatch(result -> result.traffic().hedges() > 0)
+                .allMatch(result -> result.took().toMillis() < 15);
+    }
+
+    @Test
+    void aNodeThatReturnsColdIsWarmedUpBeforeAnyScanWaitsForIt() {
+        SimulatedScans scans = new SimulatedScans(10);
+        String victim = warmUp(scans);
+        scans.node(victim).crash();
+        scans.load(100, BETWEEN_SCANS);
+        exact(scans, "down");
+        scans.coldRequests.put(victim, 50);
+        scans.startWorker(victim);
+        scans.load(500, BETWEEN_SCANS);
+        assertThat(exact(scans, "returned"))
+                .allMatch(result ->
+                        result.traffic().hedges() == 0 && result.took().toMillis() < 15)
+                .anyMatch(result -> result.traffic().slowest().node().equals(victim));
     }
 
     @Test

@@ -60,6 +60,8 @@ final class SimulatedScans {
     final Memory memory = Memory.ofNode(Long.MAX_VALUE);
     final Map<String, Integer> requestsByNode = new TreeMap<>();
     final Map<String, ScanReply.Reason> refusing = new HashMap<>();
+    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
+    final Map<String, Integer> coldRequests = new HashMap<>();
     /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
     double fickleness;
 
@@ -110,8 +112,10 @@ final class SimulatedScans {
             CompletableFuture<ScanReply> reply = new CompletableFuture<>();
             boolean forgotten = request.fragment().isEmpty() && (!kept.contains(request.scan()) || fickle());
             kept.add(request.scan());
+            boolean cold = coldRequests.merge(name, -1, Integer::sum) >= 0;
             node.schedule(
-                    serviceTime, () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request)));
+                    serviceTime.plusMillis(cold ? 80 : 0),
+                    () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request)));
             return reply;
         };
         node.serve(WorkerCalls.SCAN, handler);
