@@ -13,7 +13,8 @@ public class CutlineException extends RuntimeException {
     }
 
     public CutlineException(ErrorCode code, String message, Throwable cause) {
-        super(message, cause);
+        // Every query that ends cancels what is left of it, and a stack trace would cost more than the rest of that.
+        super(message, cause, true, code != ErrorCode.CANCELLED);
         this.code = code;
     }
 

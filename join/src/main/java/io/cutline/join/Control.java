@@ -16,6 +16,10 @@ final class Control {
         }
     }
 
+    boolean isCancelled() {
+        return reason != null;
+    }
+
     /** Throws if cancelled. */
     void checkpoint() {
         if (reason != null) {

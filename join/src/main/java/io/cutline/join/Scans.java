@@ -4,7 +4,6 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.wire.Codec;
 import io.cutline.join.dispatch.Dispatcher;
-import io.cutline.join.dispatch.FanOut;
 import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.operator.Context;
 import io.cutline.join.operator.Gathering;
@@ -123,18 +122,18 @@ final class Scans {
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);
-            FanOut fanOut = open(index, cursors(index, scan), fragment, held);
-            ScanReport report = new ScanReport(scan, split, keys, fanOut);
+            Pages pages = open(index, cursors(index, scan), fragment, held);
+            ScanReport report = new ScanReport(scan, split, keys, pages.fanOut());
             reports.add(report);
-            drain(fanOut, rows -> {
+            drain(pages, rows -> {
                 report.received(rows);
                 if (resumable && windingDown) {
-                    fanOut.windDown();
+                    pages.fanOut().windDown();
                 }
                 return context.emit(rows, sink);
             });
             report.ended();
-            unread = fanOut.unread();
+            unread = pages.fanOut().unread();
         }
         sink.finish();
     }
@@ -177,24 +176,21 @@ final class Scans {
         return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
     }
 
-    private FanOut open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
+    private Pages open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment);
         held.add(packed.size());
         var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape());
-        return coordinator.dispatcher().open(job, held);
+        return new Pages(coordinator, control, job, held);
     }
 
-    private void drain(FanOut fanOut, Sink sink) {
-        try (fanOut;
+    private void drain(Pages pages, Sink sink) {
+        try (pages;
                 Memory decoded = memory.part()) {
             boolean wanted = true;
             while (wanted) {
-                Optional<Packed> page = control.await(fanOut.next());
+                Optional<Packed> page = pages.next();
                 wanted = page.isPresent() && feed(page.get(), sink, decoded);
             }
-        } finally {
-            coordinator.retries().increment((double) fanOut.traffic().retries());
-            coordinator.hedges().increment((double) fanOut.traffic().hedges());
         }
     }
 

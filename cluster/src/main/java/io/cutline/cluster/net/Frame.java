@@ -7,7 +7,6 @@ import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -59,10 +58,6 @@ sealed interface Frame {
             throw ErrorCode.TOO_LARGE.error("a message of ", out.size(), " bytes is too large to send to another node");
         }
         return Unpooled.wrappedBuffer(ByteBuffer.allocate(Integer.BYTES).putInt(0, out.size()), out.view());
-    }
-
-    default void sendOn(Channel channel) {
-        channel.writeAndFlush(encode());
     }
 
     static LengthFieldBasedFrameDecoder splitter(int maxBytes) {

@@ -27,6 +27,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private final Map<Rpc.Lane, EventLoopGroup> threads;
     private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
     private volatile String peer;
+    private Outlet outlet;
 
     Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
         this.self = self;
@@ -35,6 +36,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void attachTo(Channel channel) {
+        outlet = new Outlet(channel);
         channel.pipeline().addLast(SPLITTER, Frame.splitter(MAX_HELLO_BYTES)).addLast(this);
     }
 
@@ -47,7 +49,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
             case Frame.Request request when peer != null -> dispatch(channel, request, in);
             case Frame.Cancel(long id) ->
                 Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
-            case Frame.Ping ping -> ping.sendOn(channel);
+            case Frame.Ping ping -> outlet.send(ping.encode());
             default -> channel.close();
         }
     }
@@ -67,13 +69,13 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                             .register(channel)
                             .addListener(_ -> {
                                 channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
-                                new Frame.Welcome().sendOn(channel);
+                                outlet.send(new Frame.Welcome().encode());
                             }));
         }
     }
 
-    private static void refuse(Channel channel, String reason) {
-        channel.writeAndFlush(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
+    private void refuse(Channel channel, String reason) {
+        outlet.send(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
     }
 
     private void dispatch(Channel channel, Frame.Request request, WireIn body) {
@@ -85,11 +87,11 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
         services.find(request.rpc())
                 .ifPresentOrElse(
-                        service -> answer(channel, request.id(), service, body),
-                        () -> new Frame.NotServed(request.id()).sendOn(channel));
+                        service -> answer(request.id(), service, body),
+                        () -> outlet.send(new Frame.NotServed(request.id()).encode()));
     }
 
-    private <Q, R> void answer(Channel channel, long id, Services.Service<Q, R> service, WireIn body) {
+    private <Q, R> void answer(long id, Services.Service<Q, R> service, WireIn body) {
         CompletableFuture<R> answer =
                 service.start(peer, () -> service.rpc().request().read(body));
         running.put(id, answer);
@@ -101,7 +103,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                 })
                 .thenAccept(frame -> {
                     running.remove(id);
-                    channel.writeAndFlush(frame);
+                    outlet.send(frame);
                 });
     }
 

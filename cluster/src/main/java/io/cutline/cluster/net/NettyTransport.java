@@ -145,7 +145,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .encode(out -> rpc.request().write(out, request));
         connections
                 .compute(route, (_, open) -> open == null || open.isClosed() ? connect(route) : open)
-                .send(new Outbound.Call<>(id, frame, rpc.reply(), reply), timeout);
+                .send(new OpenCalls.Call<>(id, rpc.reply(), reply, timeout), frame);
     }
 
     private Outbound connect(Route route) {

@@ -1,10 +1,9 @@
 package io.cutline.cluster.net;
 
+import io.cutline.cluster.net.OpenCalls.Call;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -19,11 +18,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -38,29 +34,26 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final WriteBufferWaterMark MAX_UNSENT = new WriteBufferWaterMark(128 << 20, 256 << 20);
 
-    record Call<R>(long id, ByteBuf frame, Codec<R> codec, CompletableFuture<R> reply) {
-        void complete(WireIn body) {
-            reply.complete(codec.read(body));
-        }
-    }
-
     private final String peer;
     private final EventLoop thread;
     private final Frame.Hello hello;
+    private final OpenCalls calls;
     private volatile String closedBecause;
+    private volatile boolean awaitingWord = true;
+    /** Null until the peer has welcomed us. */
+    private volatile Outlet outlet;
 
-    // Touched only by the thread.
-    private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
+    // Written only by the thread.
+    private final Map<Call<?>, ByteBuf> early = new LinkedHashMap<>();
     private Channel channel;
     private Future<?> checks;
-    private boolean welcomed;
-    private boolean awaitingWord = true;
     private int silentChecks;
 
     Outbound(String peer, EventLoop thread, Frame.Hello hello) {
         this.peer = peer;
         this.thread = thread;
         this.hello = hello;
+        calls = new OpenCalls(peer, thread);
     }
 
     void connect(InetSocketAddress address) {
@@ -83,7 +76,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
             channel = connecting.channel();
             connecting.addListener(_ -> {
                 if (connecting.isSuccess()) {
-                    hello.sendOn(channel);
+                    channel.writeAndFlush(hello.encode());
                 } else {
                     close(String.valueOf(connecting.cause().getMessage()));
                 }
@@ -96,44 +89,41 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     /** From any thread. */
-    void send(Call<?> call, Duration timeout) {
-        thread.execute(() -> {
-            if (isClosed() || (welcomed && !channel.isWritable())) {
-                call.reply()
-                        .completeExceptionally(
-                                new NoReply(peer, isClosed() ? closedBecause : "it has stopped reading"));
-                return;
-            }
-            Future<?> timer = thread.schedule(
-                    () -> call.reply()
-                            .completeExceptionally(new NoReply(peer, "timed out after " + timeout.toMillis() + " ms")),
-                    timeout.toNanos(),
-                    TimeUnit.NANOSECONDS);
-            calls.put(call.id(), call);
-            if (welcomed) {
-                write(call);
-            }
-            call.reply()
-                    .whenComplete((_, _) -> onThread(() -> {
-                        timer.cancel(false);
-                        if (calls.remove(call.id()) != null && welcomed) {
-                            new Frame.Cancel(call.id()).sendOn(channel);
-                        }
-                    }));
-        });
-    }
-
-    private void onThread(Runnable task) {
-        if (thread.inEventLoop()) {
-            task.run();
+    void send(Call<?> call, ByteBuf frame) {
+        if (outlet != null && !channel.isWritable()) {
+            calls.fail(call, isClosed() ? closedBecause : "it has stopped reading");
+            return;
+        }
+        calls.add(call);
+        call.reply().whenComplete((_, _) -> forget(call));
+        if (isClosed()) {
+            calls.fail(call, closedBecause);
+        } else if (outlet != null) {
+            write(call, frame);
         } else {
-            thread.execute(task);
+            thread.execute(() -> writeOnceWelcomed(call, frame));
         }
     }
 
-    private void write(Call<?> call) {
-        awaitingWord = true;
-        channel.writeAndFlush(call.frame());
+    private void writeOnceWelcomed(Call<?> call, ByteBuf frame) {
+        if (outlet == null) {
+            early.put(call, frame);
+        } else {
+            write(call, frame);
+        }
+    }
+
+    private void write(Call<?> call, ByteBuf frame) {
+        if (!call.reply().isDone()) {
+            awaitingWord = true;
+            outlet.send(frame);
+        }
+    }
+
+    private void forget(Call<?> call) {
+        if (calls.remove(call.id()).isPresent() && outlet != null) {
+            outlet.send(new Frame.Cancel(call.id()).encode());
+        }
     }
 
     @Override
@@ -143,14 +133,14 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
             case Frame.Welcome _ -> {
-                welcomed = true;
-                List.copyOf(calls.values()).forEach(this::write);
+                outlet = new Outlet(channel);
+                early.forEach(this::write);
+                early.clear();
             }
             case Frame.Reply(long id) -> finish(id, call -> call.complete(in));
             case Frame.Failure(long id, ErrorCode code, String message) ->
                 finish(id, call -> call.reply().completeExceptionally(new CutlineException(code, message)));
-            case Frame.NotServed(long id) ->
-                finish(id, call -> call.reply().completeExceptionally(new NoReply(peer, "it is not ready")));
+            case Frame.NotServed(long id) -> finish(id, call -> calls.fail(call, "it is not ready"));
             case Frame.Refused(String reason) -> close(reason);
             case Frame.Ping _ -> {}
             default -> close("it broke the protocol");
@@ -158,14 +148,13 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void finish(long id, Consumer<Call<?>> outcome) {
-        Call<?> call = calls.remove(id);
-        if (call != null) {
+        calls.remove(id).ifPresent(call -> {
             try {
                 outcome.accept(call);
             } catch (RuntimeException | StackOverflowError e) {
                 call.reply().completeExceptionally(CutlineException.of(e));
             }
-        }
+        });
     }
 
     /** Counts checks and not time, so that a pause of this process is not blamed on the peer. */
@@ -175,8 +164,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
         if (++silentChecks > (hello.lane() == Rpc.Lane.BULK ? MAX_SILENT_CHECKS_BULK : MAX_SILENT_CHECKS)) {
             close("it has been silent too long");
-        } else if (welcomed && silentChecks > 1) {
-            new Frame.Ping().sendOn(channel);
+        } else if (outlet != null && silentChecks > 1) {
+            outlet.send(new Frame.Ping().encode());
         }
     }
 
@@ -195,9 +184,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
             closedBecause = reason;
             checks.cancel(false);
             channel.close();
-            List<Call<?>> lost = List.copyOf(calls.values());
-            calls.clear();
-            lost.forEach(call -> call.reply().completeExceptionally(new NoReply(peer, reason)));
+            early.clear();
+            calls.failAll(reason);
         }
     }
 }

@@ -62,6 +62,35 @@ class NettyTransportTest {
         assertThat(slow.join().equals("a:" + large)).isTrue();
     }
 
+    /** Small messages go straight into the socket from the caller's thread, and must not cut into one that is half written. */
+    @Test
+    void messagesOfManyThreadsAndSizesStayWhole() {
+        List<CompletableFuture<Boolean>> callers = IntStream.range(0, 8)
+                .mapToObj(caller ->
+                        CompletableFuture.supplyAsync(() -> echoesAreWhole(caller), Thread::startVirtualThread))
+                .toList();
+        assertThat(callers).allMatch(CompletableFuture::join);
+    }
+
+    private boolean echoesAreWhole(int caller) {
+        List<CompletableFuture<Boolean>> replies = IntStream.range(0, 200)
+                .mapToObj(i -> String.valueOf(caller).repeat(1 << (i + caller) % 20))
+                .map(text -> a.call("b", ECHO, text, PATIENT).thenApply(("a:" + text)::equals))
+                .toList();
+        return replies.stream().allMatch(CompletableFuture::join);
+    }
+
+    @Test
+    void eachCallTimesOutByItsOwnDeadline() {
+        b.serve(ECHO, (_, _) -> new CompletableFuture<>());
+        CompletableFuture<String> patient = a.call("b", ECHO, "", Duration.ofHours(1));
+        CompletableFuture<String> later = a.call("b", ECHO, "", Duration.ofMillis(200));
+        CompletableFuture<String> sooner = a.call("b", ECHO, "", Duration.ofMillis(50));
+        assertThat(sooner).failsWithin(PATIENT).withThrowableThat().withMessageContaining("after 50 ms");
+        assertThat(later).failsWithin(PATIENT).withThrowableThat().withMessageContaining("after 200 ms");
+        assertThat(patient).isNotDone();
+    }
+
     @Test
     void aHandlersErrorKeepsItsCode() {
         b.serve(ECHO, (_, _) -> {

@@ -7,11 +7,14 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
+import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.ScanRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 
 /** Starts the scans of one coordinator, and holds what they learn and share. Thread-safe. */
 public final class Dispatcher {
@@ -44,9 +47,14 @@ public final class Dispatcher {
      */
     public record Job(UUID id, IndexInfo index, List<Cursor> cursors, Packed fragment, int shape) {}
 
+    /** Takes the requests that are for this node, which need no transport. It must not block. */
+    public interface LocalWorker {
+        CompletableFuture<ScanReply> scan(ScanRequest request);
+    }
+
     /** @param memory is charged for the pages that have arrived and are not yet taken */
-    public FanOut open(Job job, Memory memory) {
-        return new FanOut(this, job, pace(job.shape()), memory);
+    public FanOut open(Job job, LocalWorker local, Memory memory) {
+        return new FanOut(this, job, local, pace(job.shape()), memory);
     }
 
     /** Pings a node, and says for how long it has been leaving pings unanswered. */

@@ -49,12 +49,12 @@ public final class FanOut implements AutoCloseable {
     private volatile List<Cursor> unread = List.of();
     private volatile Traffic traffic = Traffic.NONE;
 
-    FanOut(Dispatcher dispatcher, Dispatcher.Job job, Pace pace, Memory memory) {
+    FanOut(Dispatcher dispatcher, Dispatcher.Job job, Dispatcher.LocalWorker local, Pace pace, Memory memory) {
         this.dispatcher = dispatcher;
         this.job = job;
         this.pace = pace;
         this.memory = memory.part();
-        requests = new Requests(dispatcher, job);
+        requests = new Requests(dispatcher, job, local);
         List<GroupInfo> groups = job.index().groups();
         for (int group = 0; group < groups.size(); group++) {
             List<Cursor> cursors = within(groups.get(group), job.cursors());

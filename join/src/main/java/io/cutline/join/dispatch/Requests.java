@@ -20,6 +20,7 @@ final class Requests {
 
     private final Dispatcher dispatcher;
     private final Dispatcher.Job job;
+    private final Dispatcher.LocalWorker local;
     private final Set<String> keepers = new HashSet<>();
     /** A request that was given up may have left the fragment behind as well. */
     private final Set<String> possibleKeepers = new LinkedHashSet<>();
@@ -27,7 +28,8 @@ final class Requests {
     private Duration timeout = FIRST_TIMEOUT;
     private boolean ordered;
 
-    Requests(Dispatcher dispatcher, Dispatcher.Job job) {
+    Requests(Dispatcher dispatcher, Dispatcher.Job job, Dispatcher.LocalWorker local) {
+        this.local = local;
         this.dispatcher = dispatcher;
         this.job = job;
         ordered = job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
@@ -40,8 +42,10 @@ final class Requests {
         ScanRequest request = new ScanRequest(job.id(), fragment, cursors, ordered, timeout.toMillis());
         var rpc = ordered || job.fragment().isLarge() ? WorkerCalls.BULK_SCAN : WorkerCalls.SCAN;
         long nowNanos = dispatcher.scheduler.nanoTime();
-        Attempt attempt =
-                new Attempt(node, parts, request, nowNanos, dispatcher.transport.call(node, rpc, request, timeout));
+        var reply = node.equals(dispatcher.transport.self())
+                ? local.scan(request)
+                : dispatcher.transport.call(node, rpc, request, timeout);
+        Attempt attempt = new Attempt(node, parts, request, nowNanos, reply);
         dispatcher.peers.get(node).requestOpened();
         // A worker keeps a large fragment to the end, so that more parts can follow it there without a second copy.
         if (job.fragment().isLarge()) {

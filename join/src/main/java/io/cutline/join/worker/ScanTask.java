@@ -74,8 +74,10 @@ final class ScanTask {
             List<Cursor> remaining = new ArrayList<>(readers.unopened());
             waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
             var page = new ScanReply.Rows(rows);
-            Packed packed =
-                    staysHere ? Packed.staying(page, rowBytes) : Packed.of(Codec.of(ScanReply.Rows.class), page);
+            // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
+            Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
+                    ? Packed.staying(page, rowBytes)
+                    : Packed.of(Codec.of(ScanReply.Rows.class), page);
             return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
         }
     }

@@ -49,7 +49,7 @@ public final class Worker implements AutoCloseable {
 
     public void serve(Transport transport) {
         transport.serve(WorkerCalls.SCAN, (_, request) -> start(request, false));
-        transport.serve(WorkerCalls.BULK_SCAN, (from, request) -> start(request, from.equals(transport.self())));
+        transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request, false));
         transport.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
         transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
             fragments.release(scan);
@@ -74,20 +74,27 @@ public final class Worker implements AutoCloseable {
         return fragments.size();
     }
 
-    private CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
+    /** Answers on the caller's thread, for a query of this node. */
+    public void answerHere(ScanRequest request, CompletableFuture<ScanReply> reply, BooleanSupplier cancelled) {
+        answer(request, true, reply, () -> reply.isDone() || cancelled.getAsBoolean());
+    }
+
+    /** Answers on one of the worker's threads. A page that stays on this node is not encoded. */
+    public CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
-        if (!cores.tryRun(() -> answer(request, staysHere, reply))) {
+        if (!cores.tryRun(() -> answer(request, staysHere, reply, reply::isDone))) {
             reply.completeExceptionally(ErrorCode.OVERLOADED.error("every scan thread is busy"));
         }
         return reply;
     }
 
-    private void answer(ScanRequest request, boolean staysHere, CompletableFuture<ScanReply> reply) {
+    private void answer(
+            ScanRequest request, boolean staysHere, CompletableFuture<ScanReply> reply, BooleanSupplier abandoned) {
         running.incrementAndGet();
         try {
             reply.complete(fragments
                     .enter(request)
-                    .<ScanReply>map(entry -> page(request, staysHere, entry, reply::isDone))
+                    .<ScanReply>map(entry -> page(request, staysHere, entry, abandoned))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);

@@ -194,7 +194,12 @@ final class SimulatedScans {
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
         read(
-                dispatcher.open(new Dispatcher.Job(id, index, cursors, fragment, 0), memory),
+                dispatcher.open(
+                        new Dispatcher.Job(id, index, cursors, fragment, 0),
+                        _ -> {
+                            throw new AssertionError("the coordinator holds no shard");
+                        },
+                        memory),
                 new ArrayList<>(),
                 sim.nowNanos());
     }

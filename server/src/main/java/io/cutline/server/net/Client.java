@@ -1,5 +1,6 @@
 package io.cutline.server.net;
 
+import io.cutline.cluster.net.Outlet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.ChannelFuture;
@@ -26,6 +27,7 @@ public final class Client {
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
 
     private final SocketChannel channel;
+    private final Outlet outlet;
     private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
     private final AtomicLong inboxBytes = new AtomicLong();
     private volatile Runnable cancelWork = () -> {};
@@ -36,6 +38,7 @@ public final class Client {
 
     Client(SocketChannel channel) {
         this.channel = channel;
+        outlet = new Outlet(channel);
         lastWrite = channel.newSucceededFuture();
         channel.pipeline().addLast(new Receiver());
     }
@@ -59,7 +62,7 @@ public final class Client {
             ReferenceCountUtil.release(message);
             throw new ClientGone();
         }
-        lastWrite = channel.writeAndFlush(message);
+        lastWrite = outlet.send(message);
     }
 
     public ByteBuf newBuffer() {
