@@ -64,7 +64,7 @@ final class Additions {
                 + rowOrigins.bytes()
                 + texts.values().stream().mapToLong(Texts::bytes).sum()
                 + (long) Projection.TRACKING_BYTES_PER_ROW * size();
-        Run.Keys keys = (wanted, rows, take) -> find(chains, wanted, rows, take);
+        Run.Keys keys = (wanted, _, rows, take) -> find(chains, wanted, rows, take);
         return new Run(built, textsSoFar, rowOrigins, supersessions, keys, false);
     }
 

@@ -2,9 +2,10 @@ package io.cutline.shard.projection;
 
 import io.cutline.shard.column.CodeSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 
-/** Where the rows of each key lie, once rows are sorted by key. */
+/** Where the rows of each key lie, once rows are sorted by key and then by lane. */
 final class KeyRanges implements Run.Keys {
     /** Codes are their own places if that takes no more places than this, or than there are rows. */
     private static final int SMALL_RANGE = 1 << 17;
@@ -14,18 +15,22 @@ final class KeyRanges implements Run.Keys {
     /** The distinct codes in order. Null if a code's place is its distance from the lowest. */
     private final long[] scattered;
 
+    private final int lanes;
     private final int[] starts;
 
-    /** Sorts rows with these codes, and writes where each goes. Rows with one code keep their order. */
-    KeyRanges(long[] codes, int[] positions) {
+    /** Sorts rows with these codes, which come lane by lane, and writes where each goes. Rows with one code keep their order. */
+    KeyRanges(long[] codes, int[] laneEnds, int[] positions) {
+        lanes = laneEnds.length;
         min = Arrays.stream(codes).min().orElse(0);
         max = Arrays.stream(codes).max().orElse(0);
         boolean close = Long.compareUnsigned(max - min, Math.max(SMALL_RANGE, codes.length)) < 0;
         scattered = close ? null : distinct(codes);
-        starts = new int[(close ? (int) (max - min) + 1 : scattered.length) + 1];
-        for (int row = 0; row < codes.length; row++) {
-            positions[row] = placeOf(codes[row]);
-            starts[positions[row] + 1]++;
+        starts = new int[(close ? (int) (max - min) + 1 : scattered.length) * lanes + 1];
+        for (int lane = 0, row = 0; lane < lanes; lane++) {
+            for (; row < laneEnds[lane]; row++) {
+                positions[row] = placeOf(codes[row]) * lanes + lane;
+                starts[positions[row] + 1]++;
+            }
         }
         for (int place = 1; place < starts.length; place++) {
             starts[place] += starts[place - 1];
@@ -49,14 +54,23 @@ final class KeyRanges implements Run.Keys {
     }
 
     @Override
-    public boolean find(CodeSet wanted, int[] rows, IntPredicate take) {
+    public boolean find(CodeSet wanted, BitSet read, int[] rows, IntPredicate take) {
+        for (int from = read.nextSetBit(0); from >= 0; from = read.nextSetBit(read.nextClearBit(from))) {
+            if (!find(wanted, from, read.nextClearBit(from), rows, take)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean find(CodeSet wanted, int fromLane, int toLane, int[] rows, IntPredicate take) {
         // The look-ups have a loop of their own, so that their cache misses overlap.
         int[] bounds = new int[2 * wanted.size()];
         for (int i = 0; i < wanted.size(); i++) {
             int place = placeOf(wanted.get(i));
             if (place >= 0) {
-                bounds[2 * i] = starts[place];
-                bounds[2 * i + 1] = starts[place + 1];
+                bounds[2 * i] = starts[place * lanes + fromLane];
+                bounds[2 * i + 1] = starts[place * lanes + toLane];
             }
         }
         int count = 0;

@@ -51,8 +51,9 @@ final class Projection {
     }
 
     /** Empty if a shard cannot be read, if the key has no codes, or if there is no room. The key is among the fields. */
-    static Optional<Projection> build(List<LiveShard> members, SharedField key, Set<SharedField> fields, long roomBytes)
+    static Optional<Projection> build(Bundle bundle, SharedField key, Set<SharedField> fields, long roomBytes)
             throws IOException {
+        List<LiveShard> members = bundle.shards();
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
         try {
@@ -63,7 +64,7 @@ final class Projection {
                 }
                 readers.add((PartsReader) reader);
             }
-            Sorter sorter = new Sorter(readers, key, roomBytes);
+            Sorter sorter = new Sorter(bundle, readers, key, roomBytes);
             return sorter.sort(fields).map(run -> new Projection(members, at, key, fields, run, sorter));
         } finally {
             readers.forEach(PartsReader::close);
@@ -74,8 +75,9 @@ final class Projection {
         return fields.containsAll(needed);
     }
 
-    /** Its runs as of these numbers of its shards. Empty if one of them is older than it is. */
-    List<RunReader> read(long[] seqNos) {
+    /** Its runs as some readers see them. Empty if one of them is older than it is. */
+    List<RunReader> read(Selection selection) {
+        long[] seqNos = selection.seqNos();
         if (!reaches(seqNos, sortedAt)) {
             return List.of();
         }
@@ -84,12 +86,14 @@ final class Projection {
             follow();
             known = followed;
         }
-        return known == null ? List.of() : List.of(new RunReader(known.added(), seqNos), new RunReader(sorted, seqNos));
+        return known == null
+                ? List.of()
+                : List.of(new RunReader(known.added(), selection), new RunReader(sorted, selection));
     }
 
     private static boolean reaches(long[] seqNos, long[] least) {
         for (int member = 0; member < seqNos.length; member++) {
-            if (seqNos[member] < least[member]) {
+            if (seqNos[member] != Selection.UNREAD && seqNos[member] < least[member]) {
                 return false;
             }
         }

@@ -1,10 +1,11 @@
 package io.cutline.shard.projection;
 
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
-import io.cutline.shard.part.PartsReader;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,9 +36,13 @@ public final class Projections {
     /** Cuts lag, and stand still while a node fails. So a replaced projection serves on while it is used, for this long at most. */
     private static final int TICKS_OF_OVERLAP = 15;
 
-    private record Subject(List<LiveShard> shards, SharedField key) {}
+    /** As many as a worker scans together, with room to grow. */
+    private static final int MOST_BUNDLED_ROWS = 2_800_000;
+
+    private record Subject(Bundle bundle, SharedField key) {}
 
     private final ColumnCache cache;
+    private final Bundles bundles = new Bundles(MOST_BUNDLED_ROWS);
     private final Map<Subject, Wish> wishes = new ConcurrentHashMap<>();
     private final LongAdder scansServed = new LongAdder();
 
@@ -45,16 +50,19 @@ public final class Projections {
         this.cache = cache;
     }
 
-    /** The runs of a projection of exactly these readers' shards, with these fields. Empty if there is none yet. */
-    public List<RunReader> read(List<PartsReader> readers, SharedField key, Set<SharedField> fields) {
-        Subject subject = new Subject(readers.stream().map(PartsReader::source).toList(), key);
+    /** Divides readers, which come group by group, into sets that one projection each could serve. */
+    public List<Selection> select(List<ShardReader> readers) {
+        return bundles.select(readers);
+    }
+
+    /** The runs of a projection with these fields, as the selected readers see them. Empty if there is none yet. */
+    public List<RunReader> read(Selection selection, SharedField key, Set<SharedField> fields) {
+        Subject subject = new Subject(selection.bundle(), key);
         Wish wish = wishes.get(subject);
         if (wish == null && wishes.size() < MOST_WISHES) {
             wish = wishes.computeIfAbsent(subject, Wish::new);
         }
-        return wish == null
-                ? List.of()
-                : wish.read(readers.stream().mapToLong(PartsReader::seqNo).toArray(), fields);
+        return wish == null ? List.of() : wish.read(selection, fields);
     }
 
     public long scansServed() {
@@ -62,7 +70,8 @@ public final class Projections {
     }
 
     /** Follows, builds and drops. About once a second, on one thread at a time. */
-    public void maintain() {
+    public void maintain(Collection<? extends LiveShard> open) {
+        bundles.update(open);
         wishes.values().removeIf(wish -> !wish.maintain());
     }
 
@@ -83,7 +92,7 @@ public final class Projections {
             this.subject = subject;
         }
 
-        List<RunReader> read(long[] seqNos, Set<SharedField> fields) {
+        List<RunReader> read(Selection selection, Set<SharedField> fields) {
             Long now = cache.tick();
             for (SharedField field : fields) {
                 if (!now.equals(askedAtTick.get(field))) {
@@ -94,7 +103,7 @@ public final class Projections {
             List<Projection> known = projections;
             for (int age = 0; age < known.size(); age++) {
                 List<RunReader> runs =
-                        known.get(age).has(fields) ? known.get(age).read(seqNos) : List.of();
+                        known.get(age).has(fields) ? known.get(age).read(selection) : List.of();
                 if (!runs.isEmpty()) {
                     if (age > 0) {
                         olderUsedAtTick = now;
@@ -110,7 +119,7 @@ public final class Projections {
         boolean maintain() {
             askedAtTick.values().removeIf(tick -> cache.tick() - tick > TICKS_UNTIL_IDLE);
             Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
-            if (!fields.contains(subject.key()) || subject.shards().stream().anyMatch(LiveShard::isClosed)) {
+            if (!fields.contains(subject.key()) || !bundles.isCurrent(subject.bundle())) {
                 keep(List.of());
                 return false;
             }
@@ -141,7 +150,7 @@ public final class Projections {
         }
 
         private boolean isAffordable(Set<SharedField> fields, Optional<Projection> current) {
-            long rows = subject.shards().stream().mapToLong(LiveShard::count).sum();
+            long rows = subject.bundle().rows();
             long bytes = current.map(Projection::bytes)
                     .orElse(rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size()));
             return rows <= MOST_ROWS
@@ -154,7 +163,7 @@ public final class Projections {
             scansSinceBuild.set(0);
             Optional<Projection> built = Optional.empty();
             try {
-                built = Projection.build(subject.shards(), subject.key(), fields, cache.roomForProjections());
+                built = Projection.build(subject.bundle(), subject.key(), fields, cache.roomForProjections());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Could not build a projection by {}", subject.key().column(), e);
             }

@@ -4,6 +4,7 @@ import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Supersessions;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
@@ -22,7 +23,7 @@ record Run(
         boolean sorted) {
 
     interface Keys {
-        /** As {@link RunReader#find}. */
-        boolean find(CodeSet wanted, int[] rows, IntPredicate take);
+        /** As {@link RunReader#find}. Only a run that is not sorted may give rows of other lanes. */
+        boolean find(CodeSet wanted, BitSet lanes, int[] rows, IntPredicate take);
     }
 }

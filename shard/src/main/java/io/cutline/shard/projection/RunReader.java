@@ -5,17 +5,20 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Supersessions;
+import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /** One run of a projection, as some readers see it. Its rows come in no useful order. For one thread. */
 public final class RunReader implements RowValues {
     private final Run run;
     private final long[] seqNos;
+    private final BitSet lanes;
     private final Origins origins;
 
-    RunReader(Run run, long[] seqNos) {
+    RunReader(Run run, Selection selection) {
         this.run = run;
-        this.seqNos = seqNos;
+        this.seqNos = selection.seqNos();
+        this.lanes = selection.lanes();
         this.origins = Origins.among(seqNos.length);
     }
 
@@ -24,7 +27,7 @@ public final class RunReader implements RowValues {
      * They may not be visible. Stops, and gives false, once {@code take} has.
      */
     public boolean find(CodeSet keys, int[] rows, IntPredicate take) {
-        return run.keys().find(keys, rows, take);
+        return run.keys().find(keys, lanes, rows, take);
     }
 
     /** Keeps, in place, the rows that the readers see, and counts them. */

@@ -27,6 +27,7 @@ final class Sorter {
     /** The rows of one part that are copied. Counting through all parts, the first of them is {@code first}. */
     private record Share(int member, Part part, int[] rows, int first) {}
 
+    private final Bundle bundle;
     private final List<PartsReader> readers;
     private final SharedField key;
     private final long roomBytes;
@@ -39,7 +40,8 @@ final class Sorter {
 
     private long bytes;
 
-    Sorter(List<PartsReader> readers, SharedField key, long roomBytes) {
+    Sorter(Bundle bundle, List<PartsReader> readers, SharedField key, long roomBytes) {
+        this.bundle = bundle;
         this.readers = readers;
         this.key = key;
         this.roomBytes = roomBytes;
@@ -56,7 +58,7 @@ final class Sorter {
         if (copyCodes(key) == null) {
             return Optional.empty();
         }
-        KeyRanges ranges = new KeyRanges(values, positions);
+        KeyRanges ranges = new KeyRanges(values, laneEnds(), positions);
         Codes origins = copyOrigins();
         bytes = ranges.bytes() + origins.bytes() + (long) Projection.TRACKING_BYTES_PER_ROW * size;
         Map<SharedField, Codes> codes = new HashMap<>();
@@ -105,6 +107,17 @@ final class Sorter {
             }
         }
         return true;
+    }
+
+    /** For each lane, how many rows it and the lanes before it have. */
+    private int[] laneEnds() {
+        return IntStream.rangeClosed(1, bundle.lanes().size())
+                .map(bundle::firstMember)
+                .map(end -> shares.stream()
+                        .filter(share -> share.member() < end)
+                        .mapToInt(share -> share.rows().length)
+                        .sum())
+                .toArray();
     }
 
     private Codes copyOrigins() {

@@ -10,15 +10,12 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
-import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.projection.RunReader;
+import io.cutline.shard.projection.Selection;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -65,10 +62,10 @@ public final class ColumnScanner implements Scanner {
         Set<SharedField> needed = fieldsRead(sort);
         List<RunReader> runs = new ArrayList<>();
         List<ShardReader> rest = new ArrayList<>();
-        for (List<PartsReader> group : byGroup(readers)) {
-            List<RunReader> found = projected(group, scan, needed, sort.isPresent());
+        for (Selection selection : projections.select(readers)) {
+            List<RunReader> found = projected(selection, scan, needed, sort.isPresent());
             runs.addAll(found);
-            rest.addAll(found.isEmpty() ? group : List.of());
+            rest.addAll(found.isEmpty() ? selection.readers() : List.of());
         }
         boolean more = sort.isPresent() ? bestOfRuns(scan, runs, sort.get(), sink) : allOfRuns(scan, runs, sink);
         return scan.visited() + (more && !rest.isEmpty() ? scanParts(rest, sort, sink) : 0);
@@ -82,21 +79,14 @@ public final class ColumnScanner implements Scanner {
         return read;
     }
 
-    private static Collection<List<PartsReader>> byGroup(List<ShardReader> readers) {
-        Map<Integer, List<PartsReader>> groups = new LinkedHashMap<>();
-        for (ShardReader reader : readers) {
-            groups.computeIfAbsent(reader.group(), _ -> new ArrayList<>()).add((PartsReader) reader);
-        }
-        return groups.values();
-    }
-
-    /** Empty if the group is to be read from its parts. */
-    private List<RunReader> projected(
-            List<PartsReader> group, KeyedScan scan, Set<SharedField> needed, boolean sorted) {
-        if (sorted && scan.keys().values().size() > SORTED_KEYS_PER_SHARD * group.size()) {
+    /** Empty if the shards are to be read from their parts. */
+    private List<RunReader> projected(Selection selection, KeyedScan scan, Set<SharedField> needed, boolean sorted) {
+        if (sorted
+                && scan.keys().values().size()
+                        > SORTED_KEYS_PER_SHARD * selection.readers().size()) {
             return List.of();
         }
-        List<RunReader> runs = projections.read(group, scan.keys().field(), needed);
+        List<RunReader> runs = projections.read(selection, scan.keys().field(), needed);
         return runs.stream()
                         .allMatch(run -> scan.canRead(run) && needed.stream().allMatch(run::holds))
                 ? runs

@@ -157,7 +157,8 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
-            projections.maintain();
+            projections.maintain(
+                    shards.stream().filter(shard -> !shard.isClosed()).toList());
         } finally {
             maintaining.set(false);
         }

@@ -90,7 +90,7 @@ class ProjectionPropertyTest {
         List<ShardReader> readers = new ArrayList<>();
         List<List<Object>> expected = new ArrayList<>();
         int lag = 1 << random.nextInt(8);
-        for (Member member : members) {
+        for (Member member : someMembers()) {
             long floor = ((Shard.Opened.Expired) member.shard.openReader(-2)).floorSeqNo();
             long seqNo = Math.max(floor, member.shard.maxSeqNo() - random.nextInt(lag));
             readers.add(Scans.open(member.shard, seqNo));
@@ -114,6 +114,15 @@ class ProjectionPropertyTest {
         readers.forEach(ShardReader::close);
     }
 
+    /** In a worker's order. Mostly all, often whole groups, and now and then groups with a shard missing. */
+    private List<Member> someMembers() {
+        int groupsLeftOut = random.nextBoolean() ? 0 : random.nextInt(16);
+        int shardLeftOut = random.nextInt(40);
+        return members.reversed().stream()
+                .filter(member -> (groupsLeftOut >> member.group() & 1) == 0 && member.number != shardLeftOut)
+                .toList();
+    }
+
     private final class Member {
         private final int number;
         Model model;
@@ -122,6 +131,10 @@ class ProjectionPropertyTest {
         Member(int number) throws IOException {
             this.number = number;
             open();
+        }
+
+        int group() {
+            return number / 2;
         }
 
         void write() throws IOException {
@@ -144,7 +157,7 @@ class ProjectionPropertyTest {
         private void open() throws IOException {
             model = new Model(number);
             Path folder = Files.createTempDirectory(root, "shard");
-            shard = store.open(folder, new ShardStore.Settings(INDEX, number / 4, number, 1000), _ -> {});
+            shard = store.open(folder, new ShardStore.Settings(INDEX, group(), number, 1000), _ -> {});
         }
     }
 }
