@@ -34,7 +34,6 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private static final WriteBufferWaterMark MAX_UNSENT = new WriteBufferWaterMark(128 << 20, 256 << 20);
 
-    private final String peer;
     private final EventLoop thread;
     private final Frame.Hello hello;
     private final OpenCalls calls;
@@ -50,7 +49,6 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private int silentChecks;
 
     Outbound(String peer, EventLoop thread, Frame.Hello hello) {
-        this.peer = peer;
         this.thread = thread;
         this.hello = hello;
         calls = new OpenCalls(peer, thread);

@@ -8,10 +8,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Ends a leadership that is holding its group up, in two cases that Ratis lets go on. Checked several times a second. */
+/** Ends a leadership or a candidacy that is holding its group up, in three cases that Ratis lets go on. Checked several times a second. */
 final class LeaderWatch {
+    /** Ten election timeouts. It counts checks and not time, so that a pause is not taken for a failure. */
+    private static final int MOST_IDLE_CHECKS = 50;
+
     private final String self;
     private final Duration patience;
+    private int idleChecks;
     private boolean lackedQuorum;
     private long awaitedIndex = -1;
     private long awaitedSinceNanos;
@@ -24,6 +28,15 @@ final class LeaderWatch {
     void check(RatisRun run) throws IOException {
         checkQuorum(run);
         checkDisk(run);
+        checkElection(run);
+    }
+
+    /** An election that cannot store its term just ends. The copy would stay a candidate, and win each roll call in vain. */
+    private void checkElection(RatisRun run) throws IOException {
+        idleChecks = run.isIdleCandidate() ? idleChecks + 1 : 0;
+        if (idleChecks > MOST_IDLE_CHECKS) {
+            throw new IOException("an election stopped after an error, which Ratis has logged");
+        }
     }
 
     /**

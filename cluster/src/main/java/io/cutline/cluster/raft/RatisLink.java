@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -53,6 +54,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     private final Wiring wiring;
     private final SnapshotSender snapshots;
     private final Set<Replicator> replicators = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean canvassed = new AtomicBoolean();
     private volatile RaftServer server;
 
     RatisLink(Wiring wiring) {
@@ -70,6 +72,11 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     Collection<Replicator> replicators() {
         replicators.removeIf(replicator -> !replicator.isCurrent());
         return replicators;
+    }
+
+    /** Whether an election has asked or waited for a vote since the last call. */
+    boolean hasCanvassed() {
+        return canvassed.getAndSet(false);
     }
 
     @Override
@@ -91,6 +98,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
         long term = request.getCandidateTerm() + (request.getPreVote() ? 1 : 0);
         CompletableFuture<RequestVoteReplyProto> reply = null;
         while (division.getInfo().isCandidate()) {
+            canvassed.set(true);
             if (reply == null) {
                 reply = switch (wiring.gate().stand(term)) {
                     case Gate.Candidacy.Ask _ -> ask(request);

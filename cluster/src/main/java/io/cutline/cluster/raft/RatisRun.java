@@ -142,6 +142,11 @@ final class RatisRun implements AutoCloseable {
         return division.getInfo().isLeader();
     }
 
+    /** Whether this copy stands, but has done nothing about it since the last call. */
+    boolean isIdleCandidate() {
+        return !link.hasCanvassed() && division.getInfo().isCandidate();
+    }
+
     long syncedIndex() {
         return division.getRaftLog().getFlushIndex();
     }

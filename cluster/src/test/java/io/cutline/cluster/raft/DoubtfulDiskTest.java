@@ -9,10 +9,12 @@ import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -207,6 +209,31 @@ class DoubtfulDiskTest {
             assertThat(group.leader().self()).isEqualTo("d");
             group.assertWhole();
             assertThat(group.node("c").copy.status().members()).containsExactly("a", "c", "d");
+        }
+    }
+
+    @Test
+    void aCopyThatWinsTheRollCallAndCannotStoreItsTermFails() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("a", "b", "c");
+            List<String> names = List.of("a", "b", "c");
+            List<Path> obstacles = new ArrayList<>();
+            for (String name : names) {
+                group.start(name);
+                Path current =
+                        group.log(name).root().resolve(group.id().toString()).resolve("current");
+                obstacles.add(Files.createDirectory(current.resolve("raft-meta.tmp")));
+                group.isolate(name);
+            }
+            group.heal();
+            TestGroup.eventually()
+                    .until(() -> names.stream()
+                            .anyMatch(name -> !group.node(name).failures.isEmpty()));
+            group.stop("a", "b", "c");
+            IOUtils.rm(obstacles.toArray(Path[]::new));
+            group.start("a", "b", "c");
+            group.assertWhole();
         }
     }
 

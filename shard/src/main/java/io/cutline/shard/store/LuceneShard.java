@@ -189,6 +189,7 @@ final class LuceneShard implements Shard, LiveShard {
 
     /** Called about once a second. */
     void tick() {
+        writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
         long now = workshop.nanoTime().getAsLong();
         retention.advance(maxSeqNo(), now);
         if (now - flushDueNanos >= 0 || workshop.tails().pressureOn(state.tailBytes()) != TailMemory.Pressure.NONE) {
@@ -248,11 +249,15 @@ final class LuceneShard implements Shard, LiveShard {
             work.run();
         } catch (IOException | RuntimeException | Error e) {
             IOException failure = e instanceof IOException io ? io : new IOException(e);
-            if (stopped.compareAndSet(null, failure)) {
-                state.close();
-                onFailure.accept(failure);
-            }
+            stop(failure);
             throw failure;
+        }
+    }
+
+    private void stop(IOException failure) {
+        if (stopped.compareAndSet(null, failure)) {
+            state.close();
+            onFailure.accept(failure);
         }
     }
 

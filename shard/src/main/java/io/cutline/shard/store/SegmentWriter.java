@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexCommit;
 import org.apache.lucene.index.IndexWriter;
@@ -163,6 +165,10 @@ final class SegmentWriter implements Closeable {
         } catch (IOException | AlreadyClosedException e) {
             LOG.debug("The files of an old commit stay until the shard next commits or opens", e);
         }
+    }
+
+    Optional<CorruptIndexException> damage() {
+        return files.damage();
     }
 
     void verify() throws IOException {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.index.CorruptIndexException;
@@ -17,7 +18,9 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NRTCachingDirectory;
+import org.apache.lucene.store.ReadOnceHint;
 import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * A shard's folder. Lucene writes a dozen files for a segment and then packs them into one. Small ones are kept in memory
@@ -28,6 +31,8 @@ final class ShardFiles extends NRTCachingDirectory {
     private static final long SMALL_MERGE_BYTES = 1 << 20;
 
     private static final Set<String> LASTING_EXTENSIONS = Set.of("cfs", "cfe", "si");
+
+    private volatile CorruptIndexException damage;
 
     ShardFiles(Directory disk) {
         super(disk, 0, 0);
@@ -40,6 +45,27 @@ final class ShardFiles extends NRTCachingDirectory {
                 name.contains(IndexFileNames.SEGMENTS) || (extension != null && LASTING_EXTENSIONS.contains(extension));
         return !lasting
                 && (context.mergeInfo() == null || context.mergeInfo().estimatedMergeBytes() <= SMALL_MERGE_BYTES);
+    }
+
+    /** Lucene itself checks what it reads only once. No lock is held while a large file is read through. */
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+    public IndexInput openInput(String name, IOContext context) throws IOException {
+        IndexInput input = super.openInput(name, context);
+        if (context.hints().contains(ReadOnceHint.INSTANCE)) {
+            return input;
+        }
+        try {
+            return CheckedInput.open(input, found -> damage = found);
+        } catch (IOException | RuntimeException e) {
+            IOUtils.closeWhileHandlingException(input);
+            throw e;
+        }
+    }
+
+    /** Damage that some read has met. That read failed. */
+    Optional<CorruptIndexException> damage() {
+        return Optional.ofNullable(damage);
     }
 
     /** Whether a shard was ever made here. Its first commit comes before any segment, so segments alone mean damage. */

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
 import org.apache.lucene.util.IORunnable;
 
@@ -31,6 +32,9 @@ final class OneShard implements AutoCloseable {
     static final List<Column> COLUMNS = List.of(Column.ID, new Column("key", Type.TEXT), new Column("n", Type.BIGINT));
     static final Expr N = new Expr.Ref(2, Type.BIGINT);
 
+    private static final ShardStore.Settings SETTINGS = new ShardStore.Settings(INDEX, 0, 0, MAX_TERMS);
+
+    final List<IOException> failures = new CopyOnWriteArrayList<>();
     final ManualBackground background = new ManualBackground();
     final LuceneShardStore store;
     final Shard shard;
@@ -41,7 +45,7 @@ final class OneShard implements AutoCloseable {
     OneShard(Path folder, Limits limits) throws IOException {
         store = new LuceneShardStore(
                 folder, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
-        shard = open(store, folder);
+        shard = store.open(folder, SETTINGS, failures::add);
     }
 
     private void beforeDiskWrite() throws IOException {
@@ -53,7 +57,7 @@ final class OneShard implements AutoCloseable {
     }
 
     static Shard open(ShardStore store, Path folder) throws IOException {
-        return store.open(folder, new ShardStore.Settings(INDEX, 0, 0, MAX_TERMS), _ -> {});
+        return store.open(folder, SETTINGS, _ -> {});
     }
 
     static Write document(String id, long n) {

@@ -216,6 +216,22 @@ class ShardLifeTest {
         assertThatThrownBy(one.shard::verify).isInstanceOf(CorruptIndexException.class);
     }
 
+    @Test
+    void aReadOfWhatHasRottedSinceTheOpeningFailsAndSoDoesTheShard() throws IOException {
+        one.put(0, 2000);
+        one.settle(1);
+        Path file = folder.resolve("_0.cfs");
+        int at = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).indexOf("\"k1234\"");
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            channel.write(ByteBuffer.wrap(new byte[] {'x'}), at + 1);
+        }
+        one.shard.get("d5");
+        assertThatThrownBy(() -> one.shard.get("d1234")).isInstanceOf(CorruptIndexException.class);
+        one.background.pass(1);
+        one.background.runAll();
+        assertThat(one.failures).singleElement().isInstanceOf(CorruptIndexException.class);
+    }
+
     private void assertCorrupt(String damage) {
         assertThatThrownBy(() -> OneShard.open(one.store, folder), "%s", damage)
                 .isInstanceOf(CorruptIndexException.class);

@@ -1,0 +1,207 @@
+package io.cutline.shard.store;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.BitUtil;
+
+/**
+ * A file, or a slice of one, that gives out no byte which has changed since it was opened.
+ *
+ * <p>Lucene has one checksum for a whole file, and so reads without it. This keeps one in memory for each small block, and checks
+ * a copy of the block before it serves from that copy.
+ */
+final class CheckedInput extends IndexInput implements RandomAccessInput {
+    private static final int BLOCK_BYTES = 512;
+
+    private record File(IndexInput input, int[] checksums, Consumer<CorruptIndexException> onDamage) {}
+
+    private final File file;
+    private final long start;
+    private final long length;
+    private long position;
+    /** Only the first reader of a file closes it. */
+    private boolean owner;
+
+    private IndexInput source;
+    private byte[] block;
+    // The part of this slice that the block holds, and where in the slice the block's first byte would be.
+    private long heldFrom;
+    private long heldTo;
+    private long blockAt;
+
+    private CheckedInput(File file, long start, long length) {
+        super("a checked file");
+        this.file = file;
+        this.start = start;
+        this.length = length;
+    }
+
+    /** Takes the input over, unless it throws. The file must end in Lucene's checksum. */
+    static CheckedInput open(IndexInput input, Consumer<CorruptIndexException> onDamage) throws IOException {
+        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(input.length(), BLOCK_BYTES))];
+        byte[] bytes = new byte[BLOCK_BYTES];
+        for (int number = 0; number < checksums.length; number++) {
+            checksums[number] = readBlock(input, number, bytes);
+        }
+        // Afterwards, so that it vouches for the bytes that the blocks' checksums came from.
+        CodecUtil.checksumEntireFile(input);
+        CheckedInput whole = new CheckedInput(new File(input, checksums, onDamage), 0, input.length());
+        whole.owner = true;
+        return whole;
+    }
+
+    private static int readBlock(IndexInput input, int number, byte[] into) throws IOException {
+        input.seek((long) number * BLOCK_BYTES);
+        int count = (int) Math.min(BLOCK_BYTES, input.length() - input.getFilePointer());
+        input.readBytes(into, 0, count);
+        CRC32C checksum = new CRC32C();
+        checksum.update(into, 0, count);
+        return (int) checksum.getValue();
+    }
+
+    /** Makes the block hold this byte of the slice, and gives its place there. */
+    private int hold(long at) throws IOException {
+        if (at < heldFrom || at >= heldTo) {
+            load(at);
+        }
+        return (int) (at - blockAt);
+    }
+
+    private void load(long at) throws IOException {
+        if (at < 0 || at >= length) {
+            throw new EOFException("read at " + at + " of " + length + " bytes, in " + file.input());
+        }
+        if (block == null) {
+            source = file.input().clone();
+            block = new byte[BLOCK_BYTES];
+        }
+        int number = (int) ((start + at) / BLOCK_BYTES);
+        heldTo = heldFrom;
+        if (readBlock(source, number, block) != file.checksums()[number]) {
+            var damage = new CorruptIndexException("block " + number + " has changed on disk", file.input());
+            file.onDamage().accept(damage);
+            throw damage;
+        }
+        blockAt = (long) number * BLOCK_BYTES - start;
+        heldFrom = Math.max(0, blockAt);
+        heldTo = Math.min(length, blockAt + BLOCK_BYTES);
+    }
+
+    @Override
+    public byte readByte(long at) throws IOException {
+        int place = hold(at);
+        return block[place];
+    }
+
+    @Override
+    public short readShort(long at) throws IOException {
+        return (short) ((readByte(at) & 0xFF) | readByte(at + 1) << 8);
+    }
+
+    @Override
+    public int readInt(long at) throws IOException {
+        int place = hold(at);
+        return at + Integer.BYTES <= heldTo
+                ? (int) BitUtil.VH_LE_INT.get(block, place)
+                : (readShort(at) & 0xFFFF) | readShort(at + 2) << 16;
+    }
+
+    @Override
+    public long readLong(long at) throws IOException {
+        int place = hold(at);
+        return at + Long.BYTES <= heldTo
+                ? (long) BitUtil.VH_LE_LONG.get(block, place)
+                : Integer.toUnsignedLong(readInt(at)) | (long) readInt(at + 4) << 32;
+    }
+
+    @Override
+    public void readBytes(long at, byte[] into, int offset, int count) throws IOException {
+        for (int done = 0; done < count; ) {
+            int place = hold(at + done);
+            int more = (int) Math.min(count - done, heldTo - at - done);
+            System.arraycopy(block, place, into, offset + done, more);
+            done += more;
+        }
+    }
+
+    @Override
+    public byte readByte() throws IOException {
+        return readByte(advance(Byte.BYTES));
+    }
+
+    @Override
+    public int readInt() throws IOException {
+        return readInt(advance(Integer.BYTES));
+    }
+
+    @Override
+    public long readLong() throws IOException {
+        return readLong(advance(Long.BYTES));
+    }
+
+    @Override
+    public void readBytes(byte[] into, int offset, int count) throws IOException {
+        readBytes(advance(count), into, offset, count);
+    }
+
+    private long advance(int count) {
+        position += count;
+        return position - count;
+    }
+
+    @Override
+    public long getFilePointer() {
+        return position;
+    }
+
+    @Override
+    public void seek(long to) {
+        position = to;
+    }
+
+    @Override
+    public long length() {
+        return length;
+    }
+
+    @Override
+    public CheckedInput slice(String description, long offset, long count) {
+        Objects.checkFromIndexSize(offset, count, length);
+        return new CheckedInput(file, start + offset, count);
+    }
+
+    @Override
+    public CheckedInput clone() {
+        CheckedInput copy = new CheckedInput(file, start, length);
+        copy.position = position;
+        return copy;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (owner) {
+            file.input().close();
+        }
+    }
+
+    @Override
+    public void prefetch(long offset, long count) {}
+
+    @Override
+    public Optional<Boolean> isLoaded() {
+        return Optional.empty();
+    }
+
+    @Override
+    public String toString() {
+        return file.input().toString();
+    }
+}
