@@ -59,7 +59,7 @@ public final class ClusterNode implements AutoCloseable {
         NodeInfo self = new NodeInfo(config.name(), config.transport(), config.http(), config.sql(), true, false);
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind()));
-        shardStore = own(new LuceneShardStore(config.data(), System::nanoTime));
+        shardStore = own(new LuceneShardStore(System::nanoTime));
         RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));

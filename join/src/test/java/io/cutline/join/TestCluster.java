@@ -78,7 +78,7 @@ final class TestCluster implements AutoCloseable {
             }
         };
         for (String name : NODES) {
-            LuceneShardStore store = new LuceneShardStore(folder, System::nanoTime);
+            LuceneShardStore store = new LuceneShardStore(System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
             var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));

@@ -55,7 +55,7 @@ class DataServiceTest {
                         new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
                 ThreadScheduler scheduler = new ThreadScheduler("raft");
                 RatisHost raft = new RatisHost(transport, scheduler, RaftSettings.DEFAULT);
-                LuceneShardStore store = new LuceneShardStore(folder, System::nanoTime);
+                LuceneShardStore store = new LuceneShardStore(System::nanoTime);
                 DataService data = new DataService(transport, catalog, raft, store, folder, InstantSource.system());
                 GroupCopy _ = data.open(INDEX, GROUP, folder.resolve("copy"), _ -> {})) {
             await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));

@@ -36,8 +36,7 @@ class GroupCopyTest {
     private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
     private static final Mapping NUMBERED = new Mapping(List.of(new Mapping.Field("n", FieldType.LONG)));
 
-    private final LuceneShardStore store =
-            new LuceneShardStore(Path.of(System.getProperty("java.io.tmpdir")), System::nanoTime);
+    private final LuceneShardStore store = new LuceneShardStore(System::nanoTime);
     private final ThreadScheduler scheduler = new ThreadScheduler("holds");
     private final Timeline timeline = new Timeline(scheduler);
     private GroupMachine machine;

@@ -27,8 +27,7 @@ class SharedReadersTest {
     @TempDir
     Path folder;
 
-    private final ShardStore store =
-            new LuceneShardStore(Path.of(System.getProperty("java.io.tmpdir")), System::nanoTime);
+    private final ShardStore store = new LuceneShardStore(System::nanoTime);
     private final AtomicReference<Shard> trusted = new AtomicReference<>();
     private final SharedReaders shared = new SharedReaders((_, _, _) -> Optional.ofNullable(trusted.get()));
 

@@ -100,14 +100,11 @@ public final class CachedColumn {
     }
 
     /** Moves a segment's arrays off the heap. A tail's go on changing, and stay. */
-    synchronized void shelve(Shelf shelf) throws IOException {
-        if (codes != null && source.isSealed() && !released) {
-            try {
-                codes = codes.shelved(shelf);
-                postings = postings == null ? null : postings.shelved(shelf);
-            } finally {
-                charge();
-            }
+    synchronized void shelve(Shelf shelf) {
+        if (codes != null && source.isSealed() && !released && shelf.hasRoomFor(chargedBytes)) {
+            codes = codes.shelved(shelf);
+            postings = postings == null ? null : postings.shelved(shelf);
+            charge();
         }
     }
 

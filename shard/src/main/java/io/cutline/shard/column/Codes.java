@@ -1,6 +1,5 @@
 package io.cutline.shard.column;
 
-import java.io.IOException;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
@@ -46,7 +45,7 @@ public final class Codes {
         dictionary = built.dictionary;
     }
 
-    private Codes(Codes onHeap, Shelf shelf) throws IOException {
+    private Codes(Codes onHeap, Shelf shelf) {
         size = onHeap.size;
         base = onHeap.base;
         narrow = null;
@@ -62,7 +61,7 @@ public final class Codes {
     }
 
     /** The same, with only what is known of each block left on the heap. */
-    public Codes shelved(Shelf shelf) throws IOException {
+    Codes shelved(Shelf shelf) {
         return narrow == null && wide == null ? this : new Codes(this, shelf);
     }
 

@@ -2,10 +2,8 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,12 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Keeps a node's column arrays, postings and dictionaries within one budget. Its time is counted in ticks of about a second. */
 public final class ColumnCache {
-    private static final Logger LOG = LoggerFactory.getLogger(ColumnCache.class);
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
@@ -37,8 +32,9 @@ public final class ColumnCache {
 
     private record FieldName(UUID index, Column column) {}
 
-    public ColumnCache(long budgetBytes, Shelf shelf) {
-        this.shelf = shelf;
+    /** @param budgetBytes of the heap. A quarter more than that again may be taken outside it */
+    public ColumnCache(long budgetBytes) {
+        this.shelf = new Shelf(budgetBytes / 4 * 5);
         this.budgetBytes = budgetBytes;
         this.dictionaryBudgetBytes = budgetBytes / 3 * 2;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
@@ -71,8 +67,8 @@ public final class ColumnCache {
                 .toList();
     }
 
-    public Shelf shelf() {
-        return shelf;
+    public long shelvedBytes() {
+        return shelf.bytes();
     }
 
     /** What it takes of the heap. */
@@ -126,7 +122,9 @@ public final class ColumnCache {
         }
         try {
             List<CachedColumn> order = leastWantedFirst();
-            shelve(order.iterator(), mostBytes - budgetBytes / 16);
+            for (var next = order.iterator(); bytes() > mostBytes - budgetBytes / 16 && next.hasNext(); ) {
+                next.next().shelve(shelf);
+            }
             if (bytes() > budgetBytes) {
                 for (var next = order.iterator(); bytes() > budgetBytes - budgetBytes / 16 && next.hasNext(); ) {
                     next.next().evict();
@@ -137,7 +135,7 @@ public final class ColumnCache {
         }
     }
 
-    /** Those unused for longest, and of those the largest, which make the most room with the fewest files. */
+    /** Those unused for longest, and of those the largest. */
     private List<CachedColumn> leastWantedFirst() {
         record Use(CachedColumn column, long idle, long bytes) {}
         long now = tick();
@@ -148,16 +146,6 @@ public final class ColumnCache {
                         .reversed())
                 .map(Use::column)
                 .toList();
-    }
-
-    private void shelve(Iterator<CachedColumn> order, long targetBytes) {
-        try {
-            while (bytes() > targetBytes && order.hasNext()) {
-                order.next().shelve(shelf);
-            }
-        } catch (IOException e) {
-            LOG.debug("Columns that cannot leave the heap may have to be dropped", e);
-        }
     }
 
     /** Forgets idle fields, and starts a dictionary afresh when most of it can no longer be in any cached row. */

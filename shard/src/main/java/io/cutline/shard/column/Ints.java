@@ -1,14 +1,13 @@
 package io.cutline.shard.column;
 
-import java.io.IOException;
 import java.nio.IntBuffer;
 
 /** An array of ints, on the heap or on a {@link Shelf}. */
-public final class Ints {
+final class Ints {
     private final int[] onHeap;
     private final IntBuffer shelved;
 
-    public Ints(int[] onHeap) {
+    Ints(int[] onHeap) {
         this(onHeap, null);
     }
 
@@ -17,21 +16,21 @@ public final class Ints {
         this.shelved = shelved;
     }
 
-    public int get(int at) {
+    int get(int at) {
         return onHeap != null ? onHeap[at] : shelved.get(at);
     }
 
-    public int length() {
+    int length() {
         return onHeap != null ? onHeap.length : shelved.capacity();
     }
 
     /** What it takes of the heap. */
-    public long bytes() {
+    long bytes() {
         return onHeap != null ? 4L * onHeap.length : 0;
     }
 
     /** Only for an array that no longer changes. */
-    public Ints shelved(Shelf shelf) throws IOException {
+    Ints shelved(Shelf shelf) {
         return onHeap == null ? this : new Ints(null, shelf.put(onHeap));
     }
 }

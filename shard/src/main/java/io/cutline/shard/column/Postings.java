@@ -1,6 +1,5 @@
 package io.cutline.shard.column;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 
@@ -30,7 +29,7 @@ public final class Postings {
         nextRows = new Ints(built.nextRows);
     }
 
-    private Postings(Postings onHeap, Shelf shelf) throws IOException {
+    private Postings(Postings onHeap, Shelf shelf) {
         rows = onHeap.rows;
         keys = onHeap.keys.shelved(shelf);
         table = onHeap.table.shelved(shelf);
@@ -40,7 +39,7 @@ public final class Postings {
     }
 
     /** Only once its builder has stopped. */
-    Postings shelved(Shelf shelf) throws IOException {
+    Postings shelved(Shelf shelf) {
         return new Postings(this, shelf);
     }
 

@@ -6,7 +6,6 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Shelf;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -37,32 +36,18 @@ public final class LuceneShardStore implements ShardStore {
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
 
-    /**
-     * A store with its own threads, and budgets that are shares of the heap.
-     *
-     * @param scratch an existing folder, on whose disk it keeps the columns that outgrow the heap
-     */
-    public LuceneShardStore(Path scratch, LongSupplier nanoTime) {
+    /** A store with its own threads, and budgets that are shares of the heap. */
+    public LuceneShardStore(LongSupplier nanoTime) {
         this(
-                scratch,
                 Limits.forHeap(Runtime.getRuntime().maxMemory()),
                 nanoTime,
                 new BackgroundThreads(),
                 LuceneShardStore::map);
     }
 
-    LuceneShardStore(
-            Path scratch,
-            Limits limits,
-            LongSupplier nanoTime,
-            Background background,
-            IOFunction<Path, Directory> disk) {
+    LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
         this.workshop = new Workshop(
-                limits,
-                new ColumnCache(limits.columnBytes(), new Shelf(scratch)),
-                new TailMemory(limits),
-                nanoTime,
-                background);
+                limits, new ColumnCache(limits.columnBytes()), new TailMemory(limits), nanoTime, background);
         this.projections = new Projections(workshop.cache());
         this.disk = disk;
         this.background = background;
@@ -120,9 +105,9 @@ public final class LuceneShardStore implements ShardStore {
         return workshop.cache().bytes();
     }
 
-    /** What of them has left the heap for mapped files. */
+    /** What of them has left the heap for native memory. */
     public long shelvedBytes() {
-        return workshop.cache().shelf().bytes();
+        return workshop.cache().shelvedBytes();
     }
 
     /** How often a group of shards has been read from a projection. */

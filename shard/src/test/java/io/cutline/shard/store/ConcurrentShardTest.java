@@ -45,8 +45,8 @@ class ConcurrentShardTest {
     @Test
     void readersAreExactWhileEverythingElseRuns() throws Exception {
         Limits limits = new Limits(400_000, 1 << 20, 200_000, Duration.ofSeconds(5));
-        try (LuceneShardStore store = new LuceneShardStore(
-                        folder, limits, clock::get, new BackgroundThreads(), LuceneShardStore::map);
+        try (LuceneShardStore store =
+                        new LuceneShardStore(limits, clock::get, new BackgroundThreads(), LuceneShardStore::map);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             Shard shard = OneShard.open(store, folder);
             List<Future<?>> others = new ArrayList<>();
@@ -72,8 +72,8 @@ class ConcurrentShardTest {
     @Test
     void projectionsAreExactWhileTheyFollowWritesAndAreReplaced() throws Exception {
         ManualBackground background = new ManualBackground();
-        try (LuceneShardStore store = new LuceneShardStore(
-                        folder, OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map);
+        try (LuceneShardStore store =
+                        new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             Shard shard = OneShard.open(store, folder);
             List<Future<?>> others = new ArrayList<>();

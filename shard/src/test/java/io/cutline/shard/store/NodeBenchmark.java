@@ -74,12 +74,7 @@ final class NodeBenchmark {
     private NodeBenchmark(int keys, Duration tailAge) {
         Limits usual = Limits.forHeap(Runtime.getRuntime().maxMemory());
         Limits limits = new Limits(usual.columnBytes(), usual.allTailsBytes(), usual.oneTailBytes(), tailAge);
-        this.store = new LuceneShardStore(
-                Path.of(System.getProperty("java.io.tmpdir")),
-                limits,
-                background::nanoTime,
-                background,
-                LuceneShardStore::map);
+        this.store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
         this.keys = keys;
     }
 

@@ -44,7 +44,7 @@ final class OneShard implements AutoCloseable {
 
     OneShard(Path folder, Limits limits) throws IOException {
         store = new LuceneShardStore(
-                folder, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
+                limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
         shard = store.open(folder, SETTINGS, failures::add);
     }
 

@@ -56,7 +56,7 @@ class ProjectionPropertyTest {
         boolean tight = seed % 4 == 3;
         Limits limits =
                 new Limits(tight ? 100_000L << random.nextInt(4) : 1 << 28, 1 << 20, 1 << 17, Duration.ofSeconds(20));
-        try (var opened = new LuceneShardStore(root, limits, background::nanoTime, background, LuceneShardStore::map)) {
+        try (var opened = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map)) {
             store = opened;
             for (int shard = random.nextInt(1, 7); shard > 0; shard--) {
                 members.add(new Member(shard));

@@ -158,8 +158,8 @@ class ScanCostTest {
     }
 
     @Test
-    void columnsThatOutgrowTheBudgetAreReadFromFiles() throws IOException {
-        long budget = 100_000;
+    void columnsThatOutgrowTheBudgetLeaveTheHeap() throws IOException {
+        long budget = 650_000;
         try (OneShard one = new OneShard(folder, new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
             one.put(0, ROWS);
             one.shard.commit();

@@ -161,7 +161,7 @@ class ShardLifeTest {
         Path mapped = folder.resolve("mapped");
         ManualBackground background = new ManualBackground();
         try (LuceneShardStore store =
-                new LuceneShardStore(folder, OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map)) {
+                new LuceneShardStore(OneShard.ROOMY, background::nanoTime, background, LuceneShardStore::map)) {
             Shard shard = OneShard.open(store, mapped);
             for (int i = 0; i < 60; i++) {
                 shard.apply(new Shard.Stamp(i, 1, 0), OneShard.MAPPING, List.of(OneShard.document("d" + i, i)));

@@ -208,7 +208,7 @@ class ShardPropertyTest {
             long tailBytes = 10_000L << random.nextInt(8);
             Limits limits = new Limits(4_000L << (2 * random.nextInt(7)), tailBytes, tailBytes, Duration.ofSeconds(20));
             store = new LuceneShardStore(
-                    root, limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
+                    limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
             open();
         }
 
