@@ -8,9 +8,10 @@ import java.util.Set;
  *
  * @param floorSeqNo no merge in the commit left out a row that a reader at this number sees
  * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
+ * @param wishes the columns that scans were asking for
  */
-record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, String sideTable) {
-    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "");
+record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, String sideTable, String wishes) {
+    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "");
 
     static CommitData from(Map<String, String> data) {
         Progress progress = new Progress(
@@ -22,7 +23,8 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
                 progress,
                 Long.parseLong(data.get("floor")),
                 Long.parseLong(data.get("side_table_floor")),
-                data.get("side_table"));
+                data.get("side_table"),
+                data.getOrDefault("wishes", ""));
     }
 
     Set<Map.Entry<String, String>> entries() {
@@ -42,7 +44,9 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
                         "side_table_floor",
                         Long.toString(sideTableFloor),
                         "side_table",
-                        sideTable)
+                        sideTable,
+                        "wishes",
+                        wishes)
                 .entrySet();
     }
 }

@@ -6,6 +6,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import io.cutline.shard.column.Wishes;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
@@ -185,6 +186,24 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public ShardStore.Settings settings() {
         return settings;
+    }
+
+    /** Builds, in the background, the columns that were in use at the last commit. Called once. */
+    void warmUp() {
+        if (!writer.openedAt().wishes().isEmpty()) {
+            inBackground(workshop.background()::merge, this::warm, () -> {});
+        }
+    }
+
+    private void warm() {
+        Wishes.renew(workshop.cache(), settings.index(), writer.openedAt().wishes());
+        state.acquire().ifPresent(view -> {
+            try {
+                view.segments().forEach(segment -> segment.columns().warm(settings.index()));
+            } finally {
+                view.release();
+            }
+        });
     }
 
     /** Called about once a second. */

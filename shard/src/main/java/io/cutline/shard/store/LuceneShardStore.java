@@ -68,6 +68,7 @@ public final class LuceneShardStore implements ShardStore {
             opened = writer;
             LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
             register(shard);
+            shard.warmUp();
             return shard;
         } catch (IOException | RuntimeException e) {
             IOUtils.closeWhileHandlingException(opened);

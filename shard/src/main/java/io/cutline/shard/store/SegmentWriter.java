@@ -4,6 +4,7 @@ import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.Wishes;
 import io.cutline.shard.part.Segment;
 import io.cutline.shard.part.SegmentLayout;
 import io.cutline.shard.part.Tail;
@@ -83,6 +84,10 @@ final class SegmentWriter implements Closeable {
 
     CommitData openedAt() {
         return openedAt;
+    }
+
+    String wishes() {
+        return Wishes.of(cache, settings.index());
     }
 
     void add(Tail tail) throws IOException {

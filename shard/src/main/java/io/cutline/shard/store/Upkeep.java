@@ -67,7 +67,7 @@ final class Upkeep {
         // higher floor.
         long tableFloor = floorOf(progress);
         String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
-        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table));
+        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.wishes()));
         committed = progress;
     }
 

@@ -177,6 +177,23 @@ class ScanCostTest {
     }
 
     @Test
+    void aShardThatOpensBuildsTheColumnsThatWereInUse() throws IOException {
+        long inUse;
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(0, 2000);
+            assertThat(one.rows(OneShard.spec(Expr.TRUE, OneShard.keys(LongStream.of(5))), 1999))
+                    .hasSize(1);
+            one.shard.commit();
+            inUse = one.store.cachedBytes();
+        }
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.settle(1);
+
+            assertThat(one.store.cachedBytes()).isPositive().isEqualTo(inUse);
+        }
+    }
+
+    @Test
     void aDictionaryDoesNotGrowForEverUnderChurn() throws IOException {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             for (int from = 0; from < 2 * ROWS; from += 500) {
