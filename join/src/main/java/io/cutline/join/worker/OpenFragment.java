@@ -3,6 +3,7 @@ package io.cutline.join.worker;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.join.operator.JoinTable;
@@ -73,8 +74,18 @@ final class OpenFragment {
         return firstSortKey;
     }
 
+    /** Whether it reads blocks in order of its sort and needs no projection, so that one queue for all shards stops soonest. */
+    boolean readsBestFirst() {
+        ScanSpec scan = fragment.scan();
+        return terms.isEmpty()
+                && (!scan.sieves().isEmpty() || scan.filter().equals(Expr.TRUE))
+                && firstSortKey
+                        .filter(key -> scan.columns().get(key.column()).type() != Type.TEXT)
+                        .isPresent();
+    }
+
     boolean hasManyKeys() {
-        return batchCount() > 1 || !fragment.scan().sieves().isEmpty();
+        return batchCount() > 1 || !(fragment.scan().sieves().isEmpty() || readsBestFirst());
     }
 
     /** Whether so many rows are likely to leave that an unordered scan would overflow its page, and be thrown away. */

@@ -60,7 +60,7 @@ final class ScanTask {
      */
     ScanReply.Page run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
         try (memory) {
-            waiting.addAll(Slice.of(readers.opened(), heavy ? cores.count() : 1));
+            waiting.addAll(slices(readers.opened()));
             if (heavy) {
                 workingSinceNanos = System.nanoTime();
                 callHelpers();
@@ -80,6 +80,13 @@ final class ScanTask {
                     : Packed.of(Codec.of(ScanReply.Rows.class), page);
             return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
         }
+    }
+
+    private List<Slice> slices(List<Readers.Position> shards) {
+        if (heavy) {
+            return Slice.of(shards, cores.count());
+        }
+        return fragment.readsBestFirst() && !shards.isEmpty() ? List.of(new Slice(shards)) : Slice.of(shards, 1);
     }
 
     private void work(boolean helper) {

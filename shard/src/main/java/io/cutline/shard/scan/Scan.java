@@ -3,7 +3,6 @@ package io.cutline.shard.scan;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 
@@ -26,7 +25,6 @@ final class Scan {
     private final Residue residue;
     private final int[] rows = new int[RUN_ROWS];
     private final RowSet listed = new RowSet();
-    private final BitSet blocks = new BitSet();
     private long visited;
 
     Scan(Filter filter, IntFunction<SharedField> fields) {
@@ -50,10 +48,9 @@ final class Scan {
         if (filter == null) {
             return true;
         }
-        markBlocks(filter);
-        long candidates = Math.min(slice.rows(), (long) blocks.cardinality() * Codes.BLOCK_ROWS);
-        SliceFilter.Route route = selectsByOneList ? filter.leadersRoute() : filter.cheapestRoute(candidates);
-        return route == null ? markedBlocks(filter, out) : along(route, filter, out);
+        SliceFilter.Route route =
+                selectsByOneList ? filter.leadersRoute() : filter.cheapestRoute(filter.rowsInPassingBlocks());
+        return route == null ? passingBlocks(filter, out) : along(route, filter, out);
     }
 
     boolean along(SliceFilter.Route route, SliceFilter filter, Matches out) {
@@ -76,28 +73,18 @@ final class Scan {
         return emit(slice, filter.select(from, to, rows), out);
     }
 
-    private void markBlocks(SliceFilter filter) {
-        int first = filter.slice().from() / Codes.BLOCK_ROWS;
-        int end = Codes.blocks(filter.slice().to());
-        blocks.clear();
-        blocks.set(first, end);
-        if (filter.skipsBlocks()) {
-            for (int block = first; block < end; block++) {
-                if (!filter.mayPass(block)) {
-                    blocks.clear(block);
-                }
+    private boolean passingBlocks(SliceFilter filter, Matches out) {
+        boolean skips = filter.skipsBlocks();
+        int last = Codes.blocks(filter.slice().to());
+        for (int first = filter.slice().from() / Codes.BLOCK_ROWS; first < last; ) {
+            int end = first;
+            while (end < Math.min(last, first + RUN_BLOCKS) && (!skips || filter.mayPass(end))) {
+                end++;
             }
-        }
-    }
-
-    private boolean markedBlocks(SliceFilter filter, Matches out) {
-        int first = blocks.nextSetBit(0);
-        while (first >= 0) {
-            int end = Math.min(blocks.nextClearBit(first), first + RUN_BLOCKS);
-            if (!blocks(filter, first, end, out)) {
+            if (end > first && !blocks(filter, first, end, out)) {
                 return false;
             }
-            first = blocks.nextSetBit(end);
+            first = Math.max(end, first + 1);
         }
         return true;
     }

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.shard.column.Codes;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -7,6 +8,8 @@ import java.util.stream.IntStream;
 final class SliceFilter {
     /** What a row from postings costs, in rows of a scan, which reads memory in order. */
     private static final int POSTING_ROW_COST = 16;
+
+    private static final int SAMPLED_BLOCKS = 128;
 
     private final Slice slice;
     /** In the order to look for postings in. */
@@ -52,6 +55,21 @@ final class SliceFilter {
             }
         }
         return false;
+    }
+
+    /** About how many rows a scan of the column would read. Testing every block can cost more than postings do. */
+    long rowsInPassingBlocks() {
+        if (!skipsBlocks()) {
+            return slice.rows();
+        }
+        int first = slice.from() / Codes.BLOCK_ROWS;
+        int end = Codes.blocks(slice.to());
+        int step = Math.ceilDiv(end - first, SAMPLED_BLOCKS);
+        long passing = 0;
+        for (int block = end - 1; block >= first; block -= step) {
+            passing += mayPass(block) ? step : 0;
+        }
+        return Math.min(slice.rows(), passing * Codes.BLOCK_ROWS);
     }
 
     boolean mayPassAny(int first, int end) {
