@@ -17,7 +17,7 @@ import java.util.function.LongPredicate;
  */
 final class Sifted implements Condition {
     /** A scan that has asked about one keyword in this many will ask about most, and in order they are tested faster. */
-    private static final int KEYWORDS_PER_TEST = 32;
+    private static final int KEYWORDS_PER_TEST = 8;
 
     private final SharedField field;
     private final BloomFilter filter;
@@ -39,10 +39,14 @@ final class Sifted implements Condition {
     /** @param tests how many codes are about to be tested */
     private LongPredicate passing(Dictionary dictionary, int tests) {
         return switch (field.column().type()) {
-            case TEXT -> keywords.computeIfAbsent(dictionary, Keywords::new).passing(tests);
+            case TEXT -> keywordsOf(dictionary).passing(tests);
             case DOUBLE -> code -> filter.mayContain(Values.mix(Values.orderedBits(Coding.toDouble(code))));
             default -> code -> filter.mayContain(Values.mix(code));
         };
+    }
+
+    private Keywords keywordsOf(Dictionary dictionary) {
+        return keywords.computeIfAbsent(dictionary, Keywords::new);
     }
 
     private final class Passing implements RowTest {
@@ -57,7 +61,11 @@ final class Sifted implements Condition {
         @Override
         public int keep(int[] rows, int count) {
             int present = RowTest.keepByNull(codes, false, rows, count);
-            LongPredicate passes = passing(codes.dictionary(), present);
+            Keywords known = codes.dictionary() == null ? null : keywordsOf(codes.dictionary());
+            if (known != null && known.verdicts(present).length == 0) {
+                return known.keep(codes, rows, present);
+            }
+            LongPredicate passes = passing(codes.dictionary(), 0);
             int kept = 0;
             for (int i = 0; i < present; i++) {
                 rows[kept] = rows[i];
@@ -92,12 +100,34 @@ final class Sifted implements Condition {
             this.dictionary = dictionary;
         }
 
-        synchronized LongPredicate passing(int tests) {
+        /** Empty while it does not pay to test them all. */
+        synchronized long[] verdicts(int tests) {
             tested += tests;
             if (verdicts.length == 0 && tested * KEYWORDS_PER_TEST > dictionary.size()) {
                 verdicts = testAll();
             }
-            long[] known = verdicts;
+            return verdicts;
+        }
+
+        /** Fetches the hashes of 64 rows before it tests any, so that their cache misses overlap. */
+        int keep(Codes codes, int[] rows, int count) {
+            long[] hashes = new long[Long.SIZE];
+            int kept = 0;
+            for (int from = 0; from < count; from += Long.SIZE) {
+                int some = Math.min(Long.SIZE, count - from);
+                for (int i = 0; i < some; i++) {
+                    hashes[i] = Values.mix(dictionary.hash((int) codes.get(rows[from + i])));
+                }
+                long passing = filter.mayContainEach(hashes) & (-1L >>> (Long.SIZE - some));
+                for (; passing != 0; passing &= passing - 1) {
+                    rows[kept++] = rows[from + Long.numberOfTrailingZeros(passing)];
+                }
+            }
+            return kept;
+        }
+
+        LongPredicate passing(int tests) {
+            long[] known = verdicts(tests);
             return code -> code >>> 6 < known.length ? (known[(int) (code >>> 6)] >>> code & 1) != 0 : test((int) code);
         }
 
