@@ -50,6 +50,13 @@ public record ScanSpec(
     /** Admits the values that a filter may contain, and never NULL. It has no terms, so the cap on them does not apply. */
     public record Sieve(int column, BloomFilter filter) {}
 
-    /** Distinct values of the column's type, none of them NULL, and no more than the index's {@code max_terms_count}. */
-    public record Terms(int column, Vector values) {}
+    /**
+     * @param values distinct, of the column's type, none of them NULL, and no more than the index's {@code max_terms_count}
+     * @param givesPlaces for text only, and one list at most: the output has each row's place in the list instead of its value
+     */
+    public record Terms(int column, Vector values, boolean givesPlaces) {
+        public Terms(int column, Vector values) {
+            this(column, values, false);
+        }
+    }
 }

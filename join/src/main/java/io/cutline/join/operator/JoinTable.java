@@ -113,7 +113,7 @@ public final class JoinTable implements Table {
 
     /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */
     public Vector distinct(int key) {
-        Vector column = rows().column(chains.keys().get(key));
+        Vector column = keyColumn(key);
         Vector values = keyCount() == column.size() ? column : column.gather(chains.first(), keyCount());
         if (chains.keys().size() == 1) {
             return values;
@@ -148,6 +148,15 @@ public final class JoinTable implements Table {
             matches[i] = matches[i] < 0 ? -1 : first[matches[i]];
         }
         return matches;
+    }
+
+    Vector keyColumn(int key) {
+        return rows().column(chains.keys().get(key));
+    }
+
+    /** The first row that has the value at this place of {@link #distinct}, in a table with one key column. */
+    int firstRowAt(int place) {
+        return keyCount() == rows().rows() ? place : chains.first()[place];
     }
 
     int nextMatch(int row) {

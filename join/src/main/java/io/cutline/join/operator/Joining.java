@@ -31,13 +31,25 @@ final class Joining extends Operator {
 
     @Override
     public boolean accept(Batch input) {
-        passAlone(input, match(input));
+        return accept(input, firstMatches(input));
+    }
+
+    /** @param firstMatches for each row, the first row of the table that has its key, or -1 */
+    boolean accept(Batch input, int[] firstMatches) {
+        passAlone(input, match(input, firstMatches));
         return wanted;
     }
 
     /** Hands on the pairs, if they are output, and says which of the input's rows matched. */
     boolean[] match(Batch input) {
-        int[] firstMatches = table.firstMatches(Batches.columns(input, step.keys()));
+        return match(input, firstMatches(input));
+    }
+
+    private int[] firstMatches(Batch input) {
+        return table.firstMatches(Batches.columns(input, step.keys()));
+    }
+
+    private boolean[] match(Batch input, int[] firstMatches) {
         boolean[] inputMatched = new boolean[input.rows()];
         if (step.pairs() || residual.isPresent()) {
             tryPairs(input, firstMatches, inputMatched);

@@ -1,13 +1,17 @@
 package io.cutline.join.worker;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
+import io.cutline.join.operator.Context;
 import io.cutline.join.operator.JoinTable;
+import io.cutline.join.operator.JoiningByPlace;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.operator.Sink;
 import io.cutline.join.operator.Step;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
@@ -47,8 +51,38 @@ final class OpenFragment {
         for (Fragment.KeyFilter filter : fragment.keys()) {
             Vector values = fragment.tables().get(filter.table()).distinct(filter.key());
             Type type = fragment.scan().columns().get(filter.column()).type();
-            terms.add(new ScanSpec.Terms(filter.column(), narrow(values, type)));
+            terms.add(new ScanSpec.Terms(filter.column(), narrow(values, type), joinsByPlace(filter)));
         }
+    }
+
+    /** Whether the first step is the join on these very keys, and they are text, which is dear to look up twice. */
+    private boolean joinsByPlace(Fragment.KeyFilter filter) {
+        Column column = fragment.scan().columns().get(filter.column());
+        List<Integer> output = fragment.scan().output();
+        return column.type() == Type.TEXT
+                && !column.equals(Column.ID)
+                && fragment.steps().stream().findFirst().orElse(null) instanceof Step.Probe probe
+                && probe.table() == filter.table()
+                && probe.keys().equals(List.of(output.indexOf(filter.column())))
+                && output.stream()
+                                .map(fragment.scan().columns()::get)
+                                .filter(column::equals)
+                                .count()
+                        == 1;
+    }
+
+    /** Starts the steps that take the rows of {@link #scanner}. */
+    Sink open(int batch, Context context, Sink out) {
+        List<Step> steps = fragment.steps();
+        for (ScanSpec.Terms list : terms) {
+            if (list.givesPlaces()) {
+                int cap = fragment.target().maxTerms();
+                int firstPlace = list.values().size() > cap ? batch * cap : 0;
+                Sink rest = context.open(steps.subList(1, steps.size()), out);
+                return new JoiningByPlace((Step.Probe) steps.getFirst(), firstPlace, context, rest);
+            }
+        }
+        return context.open(steps, out);
     }
 
     /** The join may compare a column after widening it. Keys that the column's own type cannot hold match nothing. */
@@ -123,7 +157,7 @@ final class OpenFragment {
         int from = batch * cap;
         int[] picked = IntStream.range(from, from + Math.min(cap, list.values().size() - from))
                 .toArray();
-        return new ScanSpec.Terms(list.column(), list.values().gather(picked, picked.length));
+        return new ScanSpec.Terms(list.column(), list.values().gather(picked, picked.length), list.givesPlaces());
     }
 
     /**

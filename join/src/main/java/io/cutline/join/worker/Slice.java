@@ -84,7 +84,7 @@ record Slice(List<Readers.Position> shards) {
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
-        Feed feed = new Feed(fragment, context, pageBytes);
+        Feed feed = new Feed(fragment, batch(), context, pageBytes);
         return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
     }
 
@@ -129,12 +129,12 @@ record Slice(List<Readers.Position> shards) {
         private boolean overPage;
         private long throughSeqNo;
 
-        Feed(OpenFragment fragment, Context context, long pageBytes) {
+        Feed(OpenFragment fragment, int batch, Context context, long pageBytes) {
             this.fragment = fragment;
             this.context = context;
             this.pageBytes = pageBytes;
             output = new Gathering(context.memory());
-            first = context.open(fragment.fragment().steps(), output);
+            first = fragment.open(batch, context, output);
         }
 
         @Override

@@ -48,12 +48,6 @@ public final class CodeSet {
         codes = Arrays.copyOf(given, count);
     }
 
-    public CodeSet with(long[] more) {
-        long[] all = Arrays.copyOf(codes, codes.length + more.length);
-        System.arraycopy(more, 0, all, codes.length, more.length);
-        return new CodeSet(all);
-    }
-
     public int size() {
         return codes.length;
     }

@@ -45,18 +45,23 @@ public final class Dictionary {
     }
 
     /**
-     * The codes of those of the values that are present. Each step of a look-up misses the CPU's cache, so each is taken for
+     * Each value's code, or {@link #NONE}. Each step of a look-up misses the CPU's cache, so each is taken for
      * all the values in a loop of its own, where the misses overlap.
      */
-    public long[] findAll(Object[] wanted) {
-        int[] found = findEach(wanted);
-        long[] codes = new long[wanted.length];
-        int count = 0;
-        for (int code : found) {
-            codes[count] = code;
-            count += code == NONE ? 0 : 1;
+    public int[] findEach(Object[] wanted) {
+        int[] guesses = guess(wanted);
+        String[] known = values;
+        int[] lengths = new int[wanted.length];
+        for (int i = 0; i < wanted.length; i++) {
+            lengths[i] = guesses[i] == NONE ? NONE : known[guesses[i]].length();
         }
-        return Arrays.copyOf(codes, count);
+        for (int i = 0; i < wanted.length; i++) {
+            String value = (String) wanted[i];
+            if (guesses[i] != NONE && !(lengths[i] == value.length() && value.equals(known[guesses[i]]))) {
+                guesses[i] = find(value);
+            }
+        }
+        return guesses;
     }
 
     /** Writes what {@link #intern} gives for each value, from {@code offset} on. False once there is no room for one. */
@@ -71,22 +76,6 @@ public final class Dictionary {
             }
         }
         return true;
-    }
-
-    private int[] findEach(Object[] wanted) {
-        int[] guesses = guess(wanted);
-        String[] known = values;
-        int[] lengths = new int[wanted.length];
-        for (int i = 0; i < wanted.length; i++) {
-            lengths[i] = guesses[i] == NONE ? NONE : known[guesses[i]].length();
-        }
-        for (int i = 0; i < wanted.length; i++) {
-            String value = (String) wanted[i];
-            if (guesses[i] != NONE && !(lengths[i] == value.length() && value.equals(known[guesses[i]]))) {
-                guesses[i] = find(value);
-            }
-        }
-        return guesses;
     }
 
     /** For each value, some code with its hash. {@link #NONE} only if the value is absent. */

@@ -8,6 +8,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.Places;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import java.util.ArrayList;
@@ -22,7 +23,12 @@ final class BatchBuilder {
     private int rows;
 
     BatchBuilder(List<SharedField> fields) {
-        fields.forEach(field -> columns.add(new Gatherer(field)));
+        fields.forEach(field -> columns.add(new Gatherer(field, null)));
+    }
+
+    /** For a scan's output, which has only rows that passed the filter. */
+    BatchBuilder(List<SharedField> fields, Filter passed) {
+        fields.forEach(field -> columns.add(new Gatherer(field, passed.placesOf(field))));
     }
 
     int rows() {
@@ -50,6 +56,9 @@ final class BatchBuilder {
     /** One column. Its arrays are kept from batch to batch, and copied at the exact size. */
     private static final class Gatherer {
         private final SharedField field;
+        /** Null unless it gathers places in this list. */
+        private final WantedCodes list;
+
         private final Type type;
         private long[] codes = {};
         private Object[] strings = {};
@@ -59,9 +68,10 @@ final class BatchBuilder {
 
         private Codes source;
 
-        Gatherer(SharedField field) {
+        Gatherer(SharedField field, WantedCodes list) {
             this.field = field;
-            this.type = field.column().type();
+            this.list = list;
+            this.type = list == null ? field.column().type() : Type.INTEGER;
         }
 
         void add(RowValues slice, int[] picked, int count, int offset) {
@@ -71,7 +81,11 @@ final class BatchBuilder {
             }
             if (type != Type.TEXT) {
                 codes = ArrayUtil.grow(codes, offset + count);
-                addCodes(picked, count, offset);
+                if (list == null) {
+                    addCodes(picked, count, offset);
+                } else {
+                    addPlaces(picked, count, offset);
+                }
                 return;
             }
             strings = ArrayUtil.grow(strings, offset + count);
@@ -83,6 +97,24 @@ final class BatchBuilder {
                 int row = picked[i];
                 strings[offset + i] =
                         source.isNull(row) ? null : source.dictionary().value((int) source.get(row));
+            }
+        }
+
+        private void addPlaces(int[] picked, int count, int offset) {
+            if (source == null) {
+                strings = ArrayUtil.grow(strings, count);
+                current.readText(field, picked, count, strings, 0);
+                for (int i = 0; i < count; i++) {
+                    codes[offset + i] = list.placesOfStrings().get((String) strings[i]);
+                }
+                return;
+            }
+            Places places = list.placesIn(source.dictionary());
+            for (int i = 0; i < count; i++) {
+                codes[offset + i] = source.get(picked[i]);
+            }
+            for (int at = offset; at < offset + count; at++) {
+                codes[at] = places.of(codes[at]);
             }
         }
 

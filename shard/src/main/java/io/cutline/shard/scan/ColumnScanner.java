@@ -94,7 +94,7 @@ public final class ColumnScanner implements Scanner {
     }
 
     private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {
-        BatchBuilder page = new BatchBuilder(output);
+        BatchBuilder page = new BatchBuilder(output, filter);
         for (RunReader run : runs) {
             boolean more = scan.all(run, (rows, count) -> {
                 page.add(run, rows, count);
@@ -108,7 +108,7 @@ public final class ColumnScanner implements Scanner {
     }
 
     private boolean bestOfRuns(KeyedScan scan, List<RunReader> runs, SortKey key, Rows sink) {
-        return new BestRuns(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output), sink)
+        return new BestRuns(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output, filter), sink)
                 .run(runs);
     }
 
@@ -119,7 +119,8 @@ public final class ColumnScanner implements Scanner {
         }
         Scan scan = new Scan(filter, fields);
         SortKey key = sort.get();
-        new BestFirst(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output), sink).run(slices);
+        new BestFirst(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output, filter), sink)
+                .run(slices);
         return scan.visited();
     }
 
@@ -130,7 +131,7 @@ public final class ColumnScanner implements Scanner {
 
     private long inOrder(List<Slice> slices, Pages sink) {
         Scan scan = new Scan(filter, fields);
-        Pager pager = new Pager(new BatchBuilder(output), sink);
+        Pager pager = new Pager(new BatchBuilder(output, filter), sink);
         for (Slice slice : slices) {
             if (!scan.all(slice, pager)) {
                 return scan.visited();

@@ -29,7 +29,8 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         List<Condition> conditions = new ArrayList<>();
         List<Expr> residue = new ArrayList<>();
         for (ScanSpec.Terms terms : spec.terms()) {
-            conditions.add(new InList(fields.apply(terms.column()), new WantedCodes(terms.values()), false));
+            conditions.add(new InList(
+                    fields.apply(terms.column()), new WantedCodes(terms.values(), terms.givesPlaces()), false));
         }
         spec.sieves().forEach(sieve -> conditions.add(new Sifted(fields.apply(sieve.column()), sieve.filter())));
         for (Expr conjunct : Exprs.conjuncts(spec.filter())) {
@@ -39,6 +40,18 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         }
         conditions.sort(Comparator.comparingLong(Filter::rank));
         return new Filter(conditions, residue);
+    }
+
+    /** The list whose places are output instead of this field's values, or null. */
+    WantedCodes placesOf(SharedField field) {
+        for (Condition condition : conditions) {
+            if (condition instanceof InList list
+                    && list.values().keepsPlaces()
+                    && list.field().equals(field)) {
+                return list.values();
+            }
+        }
+        return null;
     }
 
     /** Whether there is one list, and beside it only conditions that usually pass most rows. */

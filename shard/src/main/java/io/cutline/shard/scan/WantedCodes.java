@@ -7,12 +7,12 @@ import io.cutline.core.data.Vector;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.Places;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -21,15 +21,21 @@ import java.util.stream.LongStream;
  */
 final class WantedCodes {
     /** The codes of the wanted values among the first {@code seen} entries of a dictionary. */
-    private record Resolved(int seen, CodeSet codes) {}
+    private record Resolved(int seen, int[] byPlace, CodeSet codes, Places places) {}
 
     private final Vector values;
+    private final boolean keepsPlaces;
     private final CodeSet numbers;
     private final Map<Dictionary, Resolved> keywords = new ConcurrentHashMap<>(2);
-    private volatile Set<String> strings;
+    private volatile Map<String, Integer> placesOfStrings;
 
     /** None of the values is NULL. */
     WantedCodes(Vector values) {
+        this(values, false);
+    }
+
+    WantedCodes(Vector values, boolean keepsPlaces) {
+        this.keepsPlaces = keepsPlaces;
         this.values = values;
         this.numbers = switch (values) {
             case LongVector longs -> new CodeSet(longs.values().clone());
@@ -48,32 +54,46 @@ final class WantedCodes {
 
     /** Covers every column that was built before this call. The dictionary is null unless the values are text. */
     CodeSet in(Dictionary dictionary) {
-        if (dictionary == null) {
-            return numbers;
-        }
+        return dictionary == null ? numbers : resolve(dictionary).codes();
+    }
+
+    boolean keepsPlaces() {
+        return keepsPlaces;
+    }
+
+    /** As {@link #in}, for a list of text that keeps places. */
+    Places placesIn(Dictionary dictionary) {
+        return resolve(dictionary).places();
+    }
+
+    private Resolved resolve(Dictionary dictionary) {
         Resolved known = keywords.get(dictionary);
         if (known == null || (known.codes().size() < size() && known.seen() < dictionary.size())) {
             known = keywords.compute(
                     dictionary, (_, old) -> old == null ? lookUp(dictionary) : catchUp(dictionary, old));
         }
-        return known.codes();
+        return known;
     }
 
     Set<String> strings() {
-        Set<String> known = strings;
+        return placesOfStrings().keySet();
+    }
+
+    Map<String, Integer> placesOfStrings() {
+        Map<String, Integer> known = placesOfStrings;
         if (known == null) {
-            known = HashSet.newHashSet(size());
-            for (int i = 0; i < size(); i++) {
-                known.add((String) values.get(i));
+            known = HashMap.newHashMap(size());
+            for (int place = 0; place < size(); place++) {
+                known.put((String) values.get(place), place);
             }
-            strings = known;
+            placesOfStrings = known;
         }
         return known;
     }
 
     private Resolved lookUp(Dictionary dictionary) {
         int seen = dictionary.size();
-        return new Resolved(seen, new CodeSet(dictionary.findAll(((ObjectVector) values).values())));
+        return resolved(seen, dictionary.findEach(((ObjectVector) values).values()));
     }
 
     private Resolved catchUp(Dictionary dictionary, Resolved old) {
@@ -81,10 +101,25 @@ final class WantedCodes {
         if (seen - old.seen() > size()) {
             return lookUp(dictionary);
         }
-        long[] added = IntStream.range(old.seen(), seen)
-                .filter(code -> strings().contains(dictionary.value(code)))
-                .asLongStream()
-                .toArray();
-        return new Resolved(seen, added.length == 0 ? old.codes() : old.codes().with(added));
+        int[] byPlace = null;
+        for (int code = old.seen(); code < seen; code++) {
+            Integer place = placesOfStrings().get(dictionary.value(code));
+            if (place != null) {
+                byPlace = byPlace == null ? old.byPlace().clone() : byPlace;
+                byPlace[place] = code;
+            }
+        }
+        return byPlace == null ? new Resolved(seen, old.byPlace(), old.codes(), old.places()) : resolved(seen, byPlace);
+    }
+
+    private Resolved resolved(int seen, int[] byPlace) {
+        long[] present = new long[byPlace.length];
+        int count = 0;
+        for (int code : byPlace) {
+            present[count] = code;
+            count += code == Dictionary.NONE ? 0 : 1;
+        }
+        CodeSet codes = new CodeSet(Arrays.copyOf(present, count));
+        return new Resolved(seen, byPlace, codes, keepsPlaces ? new Places(byPlace) : null);
     }
 }
