@@ -130,7 +130,7 @@ final class Harborline {
     private void readAll(int node, Consumer<Contents> reader) throws SQLException {
         try (Connection connection = router.node(node).connect();
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET cutline.freshness = 'latest'");
+            statement.execute("SET cutline.freshness = 'latest'; SET cutline.cache = off");
             statement.setFetchSize(FETCH_ROWS);
             connection.setAutoCommit(false);
             for (Table table : data.profile().tables()) {

@@ -40,7 +40,8 @@ final class LoadOptions {
     @Option(
             names = "--cache",
             paramLabel = "on|off|both",
-            description = "Their cutline.cache. With it on they repeat a pool of queries; both offers half each way.")
+            description =
+                    "Sets cutline.cache. With it on, joins repeat a pool of queries. With both, half of them have it off.")
     Cache cache = Cache.OFF;
 
     @Option(names = "--pool", paramLabel = "N", description = "How many queries that pool has.")

@@ -81,7 +81,8 @@ final class Run {
         var seeds = new SplittableRandom(seed).split();
         RandomGenerator forWrites = seeds.split();
         RandomGenerator forJoins = seeds.split();
-        List<Runnable> clients = new ArrayList<>(probes.clients(seeds, load.extras));
+        List<Runnable> clients =
+                new ArrayList<>(probes.clients(seeds, load.cache != LoadOptions.Cache.OFF, load.extras));
         clients.add(() -> harborline.write(forWrites));
         clients.add(() -> harborline.join(forJoins));
         notebook.begin();
@@ -90,7 +91,7 @@ final class Run {
 
     private void warmUp(Notebook notebook) {
         System.out.printf(
-                "Offering %.0f joins/s and %.0f writes/s from %s%n", load.joinRate, load.writeRate, Instant.now());
+                "Offering %s joins/s and %.0f writes/s from %s%n", load.joinRate, load.writeRate, Instant.now());
         notebook.sleep(Duration.ofSeconds(load.warmUpSeconds));
         notebook.add(new Event.Fault(new Period(Period.WARM_UP, OptionalInt.empty(), 0, notebook.now())));
     }

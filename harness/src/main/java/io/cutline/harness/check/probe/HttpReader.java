@@ -37,7 +37,8 @@ final class HttpReader implements Runnable {
         long sent = notebook.now();
         JsonNode answer;
         try {
-            answer = rest.sql(request.selection().sql()).require();
+            answer = rest.post("/_sql", reads.json(request.selection().sql(), "refresh"))
+                    .require();
         } catch (UncheckedIOException | IllegalStateException e) {
             notebook.add(new Event.FailedRead(new Span(node, sent, notebook.now()), request.mode(), e.getMessage()));
             return;

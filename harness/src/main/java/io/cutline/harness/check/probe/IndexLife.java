@@ -95,7 +95,7 @@ final class IndexLife {
         int node = random.nextInt(nodes.size());
         long began = notebook.now();
         boolean created = false;
-        try (Connection connection = Reads.connect(nodes.get(node));
+        try (Connection connection = reads.connect(nodes.get(node));
                 Statement statement = connection.createStatement()) {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM " + Probes.IDLE);
             created = create();
@@ -141,7 +141,7 @@ final class IndexLife {
     private void query() {
         String columns =
                 IntStream.range(0, fields).mapToObj(field -> ", f" + field).collect(Collectors.joining());
-        String request = Json.write(Map.of("query", "SELECT _id" + columns + " FROM " + index, "freshness", "latest"));
+        String request = reads.json("SELECT _id" + columns + " FROM " + index, "latest");
         while (!notebook.isOver()) {
             Reply reply = send("POST", "/_sql", request);
             if (reply.response().ok()) {

@@ -44,7 +44,7 @@ final class LongTransactions implements Runnable {
     public void run() {
         while (!notebook.isOver()) {
             long began = notebook.now();
-            try (Connection connection = Reads.connect(node);
+            try (Connection connection = reads.connect(node);
                     Statement statement = connection.createStatement()) {
                 statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
                 transact(statement);

@@ -58,9 +58,9 @@ public final class Probes {
     }
 
     /** Each task runs until the notebook's clock is stopped. */
-    public List<Runnable> clients(SplittableRandom seeds, List<Extra> extras) {
+    public List<Runnable> clients(SplittableRandom seeds, boolean cache, List<Extra> extras) {
         List<Runnable> clients = new ArrayList<>();
-        var reads = new Reads(notebook);
+        var reads = new Reads(notebook, cache);
         for (int number = 0; number < nodes.size(); number++) {
             int node = number;
             for (int i = 0; i < WRITERS_PER_NODE; i++) {

@@ -7,6 +7,7 @@ import io.cutline.harness.check.seen.Position;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.check.seen.Version;
 import io.cutline.harness.client.Cut;
+import io.cutline.harness.client.Json;
 import io.cutline.harness.client.Node;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -40,6 +41,7 @@ final class Reads {
             List.of(BOTH, BOTH, BOTH, Selection.of(Probes.LEFT), Selection.of(Probes.RIGHT), Selection.of(Probes.IDLE));
 
     private final Notebook notebook;
+    private final boolean cache;
     private final AtomicLong connections = new AtomicLong();
     private final AtomicReference<Cut> lastCut = new AtomicReference<>();
     /** A row comes back in many answers, and is kept once. */
@@ -58,7 +60,8 @@ final class Reads {
     /** @param cells the rows as text, with null for NULL */
     record Reply(Span span, Cut cut, List<List<String>> cells) {}
 
-    Reads(Notebook notebook) {
+    Reads(Notebook notebook, boolean cache) {
+        this.cache = cache;
         this.notebook = notebook;
     }
 
@@ -77,8 +80,14 @@ final class Reads {
         return connections.incrementAndGet();
     }
 
-    static Connection connect(Node node) throws SQLException {
-        return DriverManager.getConnection(node.jdbcUrl() + "&socketTimeout=" + TIMEOUT.toSeconds());
+    Connection connect(Node node) throws SQLException {
+        return DriverManager.getConnection("%s&socketTimeout=%d&options=-c%%20cutline.cache=%s"
+                .formatted(node.jdbcUrl(), TIMEOUT.toSeconds(), cache));
+    }
+
+    /** The body of a request to {@code /_sql}. */
+    String json(String query, String freshness) {
+        return Json.write(Map.of("query", query, "freshness", freshness, "cache", cache, "explain_cut", true));
     }
 
     Reply ask(Statement statement, Selection selection, int node) throws SQLException {

@@ -42,7 +42,7 @@ final class SqlReader implements Runnable {
         while (!notebook.isOver()) {
             sent = notebook.now();
             connectionNumber = reads.newConnection();
-            try (Connection connection = Reads.connect(node);
+            try (Connection connection = reads.connect(node);
                     Statement statement = connection.createStatement()) {
                 while (!notebook.isOver()) {
                     step(statement);
