@@ -60,6 +60,7 @@ class JudgeTest {
             new Event.Doubt(A1.shard(), nanos(21_000), nanos(22_000)),
             new Event.WriteAlone("writes", 201, ""),
             new Event.LostShardQuery(span(12_000), "left", 503, "no copy of shard 0 of left"),
+            new Event.Uncovered(span(20_100), 300, "the cut was made during the fault"),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
@@ -99,6 +100,7 @@ class JudgeTest {
                         Promise.AVAILABLE,
                         "writes stall",
                         new Event.Bulk(new Span(0, nanos(15_500), nanos(20_600)), 100, true)),
+                lie(Promise.REPEATABLE_READ, "40001 while healthy", new Event.Uncovered(span(3_000), 300, "no")),
                 lie(Promise.NO_STALE_VOICE, "doubtful copies answer", get(21_500, A2, 2, false)),
                 lie(
                         Promise.INDEPENDENT_SHARDS,
