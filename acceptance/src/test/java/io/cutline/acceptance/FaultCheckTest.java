@@ -43,6 +43,7 @@ class FaultCheckTest {
             delimiter = '|',
             value = {
                 "rewind-too-far         | 1 Exact              | --no-timing --faults pause",
+                "reuse-unpatched        | 1 Exact              | --no-timing --faults pause --cache on",
                 "newest-readers         | 2 Never torn         | --no-timing --faults pause",
                 "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
                 "rare-cuts              | 4 Fresh              | --faults pause",

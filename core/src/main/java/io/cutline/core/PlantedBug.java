@@ -21,6 +21,8 @@ public enum PlantedBug {
     RARE_CUTS,
     /** A copy that starts passes over the writes that are only in its log. */
     SKIP_LOG_ON_START,
+    /** An answer that was kept is given at a later cut, without the writes since. */
+    REUSE_UNPATCHED,
     /** A scan fails with the first copy that does not answer. */
     NO_FAILOVER,
     /** A write is acknowledged only once every group of its index has been heard from. */
