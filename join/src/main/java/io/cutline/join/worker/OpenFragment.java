@@ -124,9 +124,12 @@ final class OpenFragment {
 
     /** Whether so many rows are likely to leave that an unordered scan would overflow its page, and be thrown away. */
     boolean streams() {
-        return hasManyKeys()
-                && fragment.steps().stream()
-                        .allMatch(step -> step instanceof Step.Filter || step instanceof Step.Project);
+        return hasManyKeys() && goesRowByRow();
+    }
+
+    /** Whether its steps keep nothing from one row to the next. */
+    boolean goesRowByRow() {
+        return fragment.steps().stream().allMatch(step -> step instanceof Step.Filter || step instanceof Step.Project);
     }
 
     int batchCount() {

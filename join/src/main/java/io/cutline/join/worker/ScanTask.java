@@ -1,5 +1,7 @@
 package io.cutline.join.worker;
 
+import java.util.SplittableRandom;
+import java.util.Collections;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
@@ -23,6 +25,7 @@ import java.util.function.BooleanSupplier;
 final class ScanTask {
     private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
     private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int SMALL_SLICES_PER_CORE = 8;
 
     private final ScanRequest request;
     private final OpenFragment fragment;
@@ -83,6 +86,12 @@ final class ScanTask {
     }
 
     private List<Slice> slices(List<Readers.Position> shards) {
+        if (heavy && fragment.goesRowByRow()) {
+            // The shares of a join arrive together. In one order they would all wait for whichever builds a column first.
+            List<Slice> slices = Slice.of(shards, SMALL_SLICES_PER_CORE * cores.count());
+            Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
+            return slices;
+        }
         if (heavy) {
             return Slice.of(shards, cores.count());
         }
