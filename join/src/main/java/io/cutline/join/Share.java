@@ -26,6 +26,8 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
     /** Pages that are on their way when a stint ends still come, so it ends at this share of the most. */
     private static final int STINT_SHARE = 4;
 
+    private static final int PAGES_PER_STINT = 2;
+
     /**
      * @param pages each a {@link ScanReply.Rows}. Empty if the node had no room for the work, or the reply none for its result
      * @param unread where the share's next stint starts, if this one did not reach the end
@@ -38,15 +40,16 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
 
     /** Starts it on this node. Cancelling the future stops it. */
     CompletableFuture<Reply> start(Coordinator coordinator) {
+        long stintBytes = Math.min(mostBytes / STINT_SHARE, PAGES_PER_STINT * coordinator.settings().pageBytes());
         QueryRun run = new QueryRun(coordinator, query, coordinator.admission().forShare(), _ -> strategy);
-        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(() -> read(run), Thread::startVirtualThread);
+        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(() -> read(run, stintBytes), Thread::startVirtualThread);
         reply.whenComplete((_, _) -> run.close());
         return reply;
     }
 
-    private Reply read(QueryRun run) {
+    private Reply read(QueryRun run, long stintBytes) {
         try {
-            Optional<List<Packed>> pages = gather(run);
+            Optional<List<Packed>> pages = gather(run, stintBytes);
             return new Reply(pages, run.unread(), run.stats(), run.analysis());
         } catch (CutlineException e) {
             return switch (e.code()) {
@@ -58,7 +61,7 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
     }
 
     /** Encodes each batch as it comes, beside the thread that makes the next. */
-    private Optional<List<Packed>> gather(QueryRun run) {
+    private Optional<List<Packed>> gather(QueryRun run, long stintBytes) {
         List<Packed> pages = new ArrayList<>();
         long bytes = 0;
         for (Optional<Batch> batch = run.next(); batch.isPresent(); batch = run.next()) {
@@ -67,7 +70,7 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
             if (bytes > mostBytes) {
                 return Optional.empty();
             }
-            if (bytes > mostBytes / STINT_SHARE) {
+            if (bytes > stintBytes) {
                 run.windDown();
             }
         }

@@ -43,6 +43,7 @@ class RandomPlansTest {
         "65000, 8000000, 0, 2000, 1000",
         "65, 1000, 5, 30000, 1000",
         "65, 8000000, 5, 100000000, 20",
+        "65, 1, 5, 100000000, 20",
         "65000, 1000, 0, 2000, 2"
     })
     void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows)

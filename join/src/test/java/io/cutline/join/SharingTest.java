@@ -38,14 +38,14 @@ class SharingTest {
     private TestCluster cluster;
 
     private void start(long queryBytes) throws IOException {
-        start(queryBytes, 3);
+        start(queryBytes, 3, 65_000);
     }
 
-    private void start(long queryBytes, int groups) throws IOException {
+    private void start(long queryBytes, int groups, int cap) throws IOException {
         cluster =
                 new TestCluster(folder, new JoinSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withShareRows(1000));
         for (var size : Map.of("orders", ORDERS, "suppliers", SUPPLIERS).entrySet()) {
-            cluster.create(size.getKey(), Plans.MAPPING, groups, 65_000);
+            cluster.create(size.getKey(), Plans.MAPPING, groups, cap);
             cluster.load(
                     size.getKey(),
                     IntStream.range(0, size.getValue())
@@ -151,7 +151,7 @@ class SharingTest {
 
     @Test
     void anExportComesInStintsAndOneThatIsLostGoesOnElsewhere() throws IOException {
-        start(3 << 19, 24);
+        start(3 << 19, 24, 500);
         AtomicInteger replies = new AtomicInteger();
         cluster.network.loseReplies((node, reply) -> {
             if (node.equals("n1") && reply instanceof Share.Reply && replies.incrementAndGet() == 2) {
@@ -159,7 +159,9 @@ class SharingTest {
             }
             return false;
         });
-        try (Execution execution = cluster.start("n3", JOIN)) {
+        // Asking for exact batches must not get them here, since two nodes would not make the same ones.
+        Engine.Query query = cluster.query(JOIN, cluster.cut(), Engine.KeyTravel.EXACT);
+        try (Execution execution = cluster.engine("n3").start(query)) {
             assertThat(TestCluster.rows(execution).stream()
                             .map(row -> (Long) row.get(1))
                             .sorted())
