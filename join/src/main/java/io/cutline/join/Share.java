@@ -40,9 +40,12 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
 
     /** Starts it on this node. Cancelling the future stops it. */
     CompletableFuture<Reply> start(Coordinator coordinator) {
-        long stintBytes = Math.min(mostBytes / STINT_SHARE, PAGES_PER_STINT * coordinator.settings().pageBytes());
+        long stintBytes = Math.min(
+                mostBytes / STINT_SHARE,
+                PAGES_PER_STINT * coordinator.settings().pageBytes());
         QueryRun run = new QueryRun(coordinator, query, coordinator.admission().forShare(), _ -> strategy);
-        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(() -> read(run, stintBytes), Thread::startVirtualThread);
+        CompletableFuture<Reply> reply =
+                CompletableFuture.supplyAsync(() -> read(run, stintBytes), Thread::startVirtualThread);
         reply.whenComplete((_, _) -> run.close());
         return reply;
     }

@@ -11,12 +11,14 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.join.plan.Plan;
+import io.cutline.join.worker.ScanRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -159,6 +161,12 @@ class SharingTest {
             }
             return false;
         });
+        List<ScanRequest> insideShards = new CopyOnWriteArrayList<>();
+        cluster.network.watchRequests((_, request) -> {
+            if (request instanceof ScanRequest scan && scan.cursors().stream().anyMatch(at -> at.afterSeqNo() >= 0)) {
+                insideShards.add(scan);
+            }
+        });
         // Asking for exact batches must not get them here, since two nodes would not make the same ones.
         Engine.Query query = cluster.query(JOIN, cluster.cut(), Engine.KeyTravel.EXACT);
         try (Execution execution = cluster.engine("n3").start(query)) {
@@ -174,6 +182,7 @@ class SharingTest {
                     .anyMatch(line -> line.endsWith("on n1, then n2:"))
                     .noneMatch(line -> line.endsWith("then here"));
         }
+        assertThat(insideShards).isNotEmpty().allMatch(ScanRequest::ordered);
     }
 
     @Test

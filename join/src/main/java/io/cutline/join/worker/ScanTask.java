@@ -1,7 +1,5 @@
 package io.cutline.join.worker;
 
-import java.util.SplittableRandom;
-import java.util.Collections;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
@@ -11,9 +9,11 @@ import io.cutline.join.operator.Memory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -87,7 +87,8 @@ final class ScanTask {
 
     private List<Slice> slices(List<Readers.Position> shards) {
         if (heavy && fragment.goesRowByRow()) {
-            // The shares of a join arrive together. In one order they would all wait for whichever builds a column first.
+            // The shares of a join arrive together. In one order they would all wait for whichever builds a column
+            // first.
             List<Slice> slices = Slice.of(shards, SMALL_SLICES_PER_CORE * cores.count());
             Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
             return slices;
