@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import java.util.Arrays;
 import io.cutline.core.expr.value.Values;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.column.Codes;
@@ -103,8 +104,9 @@ final class Sifted implements Condition {
         /** Empty while it does not pay to test them all. */
         synchronized long[] verdicts(int tests) {
             tested += tests;
-            if (verdicts.length == 0 && tested * KEYWORDS_PER_TEST > dictionary.size()) {
-                verdicts = testAll();
+            int untested = dictionary.size() - Long.SIZE * verdicts.length;
+            if (untested >= Long.SIZE && tested * KEYWORDS_PER_TEST > untested) {
+                verdicts = testRest();
             }
             return verdicts;
         }
@@ -131,11 +133,11 @@ final class Sifted implements Condition {
             return code -> code >>> 6 < known.length ? (known[(int) (code >>> 6)] >>> code & 1) != 0 : test((int) code);
         }
 
-        /** A bit for each entry, in whole words. The last few entries, and any that come later, are left to single tests. */
-        private long[] testAll() {
-            long[] bits = new long[dictionary.size() / Long.SIZE];
+        /** A bit for each entry, in whole words. A scan that builds columns grows the dictionary, and so comes here again. */
+        private long[] testRest() {
+            long[] bits = Arrays.copyOf(verdicts, dictionary.size() / Long.SIZE);
             long[] hashes = new long[Long.SIZE];
-            for (int word = 0; word < bits.length; word++) {
+            for (int word = verdicts.length; word < bits.length; word++) {
                 for (int i = 0; i < Long.SIZE; i++) {
                     hashes[i] = Values.mix(dictionary.hash(Long.SIZE * word + i));
                 }
