@@ -33,6 +33,10 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
      * @param unread where the share's next stint starts, if this one did not reach the end
      */
     record Reply(Optional<List<Packed>> pages, List<Cursor> unread, Execution.Stats stats, List<String> analysis) {
+        static Reply noRoom(Execution.Stats stats) {
+            return new Reply(Optional.empty(), List.of(), stats, List.of());
+        }
+
         long bytes() {
             return pages.orElse(List.of()).stream().mapToLong(Packed::size).sum();
         }
@@ -56,8 +60,7 @@ record Share(Engine.Query query, Strategy strategy, long mostBytes) {
             return new Reply(pages, run.unread(), run.stats(), run.analysis());
         } catch (CutlineException e) {
             return switch (e.code()) {
-                case OVERLOADED, OUT_OF_MEMORY, DISK_FULL ->
-                    new Reply(Optional.empty(), List.of(), run.stats(), List.of());
+                case OVERLOADED, OUT_OF_MEMORY, DISK_FULL -> Reply.noRoom(run.stats());
                 default -> throw e;
             };
         }

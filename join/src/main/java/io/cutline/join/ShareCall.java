@@ -3,6 +3,7 @@ package io.cutline.join;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
+import io.cutline.join.operator.Memory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,10 +27,13 @@ final class ShareCall implements AutoCloseable {
     private final Coordinator coordinator;
     private final Share share;
     private final List<String> nodes;
+    private final Memory memory;
     private final AtomicInteger asked = new AtomicInteger();
     private final AtomicInteger lost = new AtomicInteger();
 
-    ShareCall(Coordinator coordinator, Share share, List<String> nodes) {
+    /** @param memory is charged for the reply from when it arrives, until this is closed */
+    ShareCall(Coordinator coordinator, Share share, List<String> nodes, Memory memory) {
+        this.memory = memory.part();
         this.coordinator = coordinator;
         this.share = share;
         this.nodes = nodes;
@@ -71,13 +75,20 @@ final class ShareCall implements AutoCloseable {
 
     private void settle(int position, Share.Reply reply, Throwable error) {
         if (error == null) {
-            result.complete(Optional.of(reply));
+            take(reply);
         } else if (!blamesNode(CutlineException.of(error))) {
             result.completeExceptionally(error);
         } else if (!result.isDone() && lost.incrementAndGet() < nodes.size()) {
             ask(position + 1);
         } else {
             result.complete(Optional.empty());
+        }
+    }
+
+    /** Rows may wait long for a slow reader. Those that there is no room for are dropped, to be made again when wanted. */
+    private synchronized void take(Share.Reply reply) {
+        if (!result.isDone()) {
+            result.complete(Optional.of(memory.trySet(reply.bytes()) ? reply : Share.Reply.noRoom(reply.stats())));
         }
     }
 
@@ -103,5 +114,6 @@ final class ShareCall implements AutoCloseable {
     @Override
     public void close() {
         result.cancel(false);
+        memory.close();
     }
 }

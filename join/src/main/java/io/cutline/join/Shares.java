@@ -15,7 +15,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -27,6 +26,8 @@ final class Shares {
     private static final int MOST_SHARES = 16;
     /** The replies to one query may together take this share of its memory. */
     private static final int REPLY_SHARE = 3;
+    /** An export may take any number of stints. */
+    private static final int MOST_ANALYSIS_LINES = 2000;
 
     private final Coordinator coordinator;
     private final Engine.Query query;
@@ -38,8 +39,7 @@ final class Shares {
     /** One share, and the nodes to ask for it. */
     private record Task(String name, Division division, Flow.Shards shards, List<String> nodes, long mostBytes) {}
 
-    /** One call for a share. Its reply is charged for from when it arrives. */
-    private record Stint(Task task, ShareCall call, CompletableFuture<Optional<Share.Reply>> reply) {}
+    private record Stint(Task task, ShareCall call) {}
 
     Shares(Coordinator coordinator, Engine.Query query, Control control, Runnable beforeWaiting) {
         this.coordinator = coordinator;
@@ -88,26 +88,25 @@ final class Shares {
      */
     void run(Division division, Context context, Branch sink, Consumer<Strategy> runHere) {
         beforeWaiting.run();
-        Memory replies = context.memory().part();
         Deque<Stint> open = new ArrayDeque<>();
-        try (replies) {
-            plan(division).forEach(task -> open.add(start(task, wholeInput(division), replies)));
+        try {
+            plan(division).forEach(task -> open.add(start(task, wholeInput(division), context)));
             while (!open.isEmpty() && sink.wanted()) {
-                Stint stint = open.getFirst();
-                Optional<Share.Reply> reply = control.await(stint.reply);
-                open.removeFirst();
-                note(stint.task.name, stint.call, reply);
-                Optional<List<Packed>> pages = reply.flatMap(Share.Reply::pages);
-                if (pages.isEmpty()) {
-                    runHere.accept(stint.call.share().strategy());
-                    continue;
+                Stint stint = open.removeFirst();
+                try (ShareCall call = stint.call) {
+                    Optional<Share.Reply> reply = control.await(call.result);
+                    note(stint.task.name, call, reply);
+                    Optional<List<Packed>> pages = reply.flatMap(Share.Reply::pages);
+                    if (pages.isPresent() && !reply.get().unread().isEmpty()) {
+                        open.add(start(
+                                stint.task,
+                                Optional.of(new Flow.Rest(reply.get().unread())),
+                                context));
+                    }
+                    pages.ifPresentOrElse(
+                            some -> feed(some, context, sink),
+                            () -> runHere.accept(call.share().strategy()));
                 }
-                if (!reply.get().unread().isEmpty()) {
-                    open.add(start(
-                            stint.task, Optional.of(new Flow.Rest(reply.get().unread())), replies));
-                }
-                feed(pages.get(), context, sink);
-                replies.add(-reply.get().bytes());
             }
         } finally {
             open.forEach(stint -> stint.call.close());
@@ -132,14 +131,11 @@ final class Shares {
                 .toList()));
     }
 
-    private Stint start(Task task, Optional<Flow.Extent> rest, Memory replies) {
+    private Stint start(Task task, Optional<Flow.Extent> rest, Context context) {
         Share share = new Share(query, task.division.share(task.shards, rest), task.mostBytes);
-        ShareCall call = new ShareCall(coordinator, share, task.nodes);
+        ShareCall call = new ShareCall(coordinator, share, task.nodes, context.memory());
         call.start();
-        return new Stint(task, call, call.result.thenApply(reply -> {
-            reply.ifPresent(some -> replies.add(some.bytes()));
-            return reply;
-        }));
+        return new Stint(task, call);
     }
 
     /** Each share goes to a node of its own, and if possible to one that holds some of its shards. */
@@ -170,11 +166,12 @@ final class Shares {
         stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, call.retries(), 0));
         reply.ifPresent(some -> stats = stats.plus(some.stats()));
         Optional<Share.Reply> used = reply.filter(some -> some.pages().isPresent());
-        analysis.add(name + ", on " + String.join(", then ", call.asked()) + (used.isEmpty() ? ", then here" : ":"));
-        used.ifPresent(some -> {
-            stats = stats.plus(new Execution.Stats(0, Map.of(), some.bytes(), 0, 0, 0));
-            some.analysis().forEach(line -> analysis.add("    " + line));
-        });
+        used.ifPresent(some -> stats = stats.plus(new Execution.Stats(0, Map.of(), some.bytes(), 0, 0, 0)));
+        if (analysis.size() < MOST_ANALYSIS_LINES) {
+            analysis.add(
+                    name + ", on " + String.join(", then ", call.asked()) + (used.isEmpty() ? ", then here" : ":"));
+            used.ifPresent(some -> some.analysis().forEach(line -> analysis.add("    " + line)));
+        }
     }
 
     Execution.Stats stats() {

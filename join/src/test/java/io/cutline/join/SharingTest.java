@@ -11,6 +11,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.join.plan.Plan;
+import io.cutline.join.spill.Spill;
 import io.cutline.join.worker.ScanRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,12 +41,15 @@ class SharingTest {
     private TestCluster cluster;
 
     private void start(long queryBytes) throws IOException {
-        start(queryBytes, 3, 65_000);
+        start(settings(queryBytes), 3, 65_000);
     }
 
-    private void start(long queryBytes, int groups, int cap) throws IOException {
-        cluster =
-                new TestCluster(folder, new JoinSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withShareRows(1000));
+    private static JoinSettings settings(long queryBytes) {
+        return new JoinSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withShareRows(1000);
+    }
+
+    private void start(JoinSettings settings, int groups, int cap) throws IOException {
+        cluster = new TestCluster(folder, settings);
         for (var size : Map.of("orders", ORDERS, "suppliers", SUPPLIERS).entrySet()) {
             cluster.create(size.getKey(), Plans.MAPPING, groups, cap);
             cluster.load(
@@ -153,7 +157,7 @@ class SharingTest {
 
     @Test
     void anExportComesInStintsAndOneThatIsLostGoesOnElsewhere() throws IOException {
-        start(3 << 19, 24, 500);
+        start(settings(3 << 19), 24, 500);
         AtomicInteger replies = new AtomicInteger();
         cluster.network.loseReplies((node, reply) -> {
             if (node.equals("n1") && reply instanceof Share.Reply && replies.incrementAndGet() == 2) {
@@ -183,6 +187,17 @@ class SharingTest {
                     .noneMatch(line -> line.endsWith("then here"));
         }
         assertThat(insideShards).isNotEmpty().allMatch(ScanRequest::ordered);
+    }
+
+    @Test
+    void rowsThatTheCoordinatorHasNoRoomToKeepAreMadeAgainWhenWanted() throws IOException {
+        start(settings(64 << 20).with(new Spill.Limits(20_000, 1 << 30, 0)), 3, 65_000);
+        try (Execution execution = cluster.start("n3", JOIN)) {
+            assertThat(TestCluster.rows(execution)).hasSize(18_000).doesNotHaveDuplicates();
+            assertThat(execution.analysis())
+                    .filteredOn(line -> line.endsWith("then here"))
+                    .hasSize(3);
+        }
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.cutline.shard.scan;
 
-import java.util.Arrays;
 import io.cutline.core.expr.value.Values;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.column.Codes;
@@ -8,6 +7,7 @@ import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
