@@ -41,3 +41,14 @@ error SELECT code FROM sales GROUP BY 2
 unsupported SELECT id, row_number() OVER (ORDER BY id) FROM sales
 unsupported SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
 unsupported SELECT array_agg(id) FROM sales
+
+-- Aggregates that workers begin: before a join, within a union, or beside DISTINCT
+SELECT m.country, count(*), count(s.id), sum(s.part), avg(s.price), min(s.country), count(*) FILTER (WHERE s.paid) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
+SELECT m.active, s.paid, count(*), max(s.at) FROM makers m FULL JOIN sales s USING (code) GROUP BY 1, 2
+SELECT m.id, sum(coalesce(s.qty, 1)), count(*) FILTER (WHERE s.paid IS NULL) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
+SELECT country, count(DISTINCT code), count(*), avg(part), sum(price), max(code), sum(DISTINCT qty) FILTER (WHERE paid) FROM sales GROUP BY 1
+SELECT count(DISTINCT code), count(*), sum(qty) FROM nothings
+SELECT country, count(*), count(DISTINCT code), avg(id) FROM (SELECT country, code, id FROM sales UNION ALL SELECT country, code, id FROM makers) u GROUP BY 1
+SELECT country, count(DISTINCT (code, part)), count((code, part)), count(DISTINCT (paid, NULL::int)) FILTER (WHERE id > 0) FROM sales GROUP BY 1
+SELECT m.id, count(s.*) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
+unsupported SELECT code FROM sales GROUP BY DISTINCT code

@@ -65,3 +65,14 @@ SELECT s.id, p.id FROM sales s LEFT JOIN parts p ON s.part = p.part AND s.qty + 
 
 -- Keys must not be pushed below a limit
 SELECT s.id FROM (SELECT * FROM sales ORDER BY id LIMIT 6 OFFSET 1) s JOIN parts p USING (part) WHERE p.label = 'nut'
+
+-- An OR of equalities becomes a join for each, and a pair that meets several must still come once
+SELECT m.id, s.id FROM makers m JOIN sales s ON s.code = m.code OR s.country = m.country OR (s.id = m.id AND s.paid) WHERE s.qty > m.id
+SELECT m.country, count(*), sum(s.qty) FROM makers m, sales s WHERE m.id IN (s.part, s.qty, s.id) GROUP BY 1
+SELECT id FROM makers m WHERE EXISTS (SELECT FROM sales s WHERE s.code = m.code OR s.country = m.country)
+SELECT id FROM makers m WHERE NOT EXISTS (SELECT FROM sales s WHERE (s.code = m.code OR s.country = m.country) AND s.id > m.id)
+
+-- Any rows will do for a LIMIT without an order, but there must be enough of them
+SELECT count(*) FROM (SELECT FROM sales JOIN makers USING (code) LIMIT 5 OFFSET 1) some_rows
+SELECT count(*) FROM (SELECT s.id FROM sales s JOIN makers m USING (code) JOIN parts p USING (part) WHERE m.active LIMIT 50) all_rows
+SELECT min(m.rating), (SELECT max(at) FROM sales JOIN makers USING (code) WHERE active), (SELECT max(qty) FROM nothings) FROM makers m JOIN sales USING (code)

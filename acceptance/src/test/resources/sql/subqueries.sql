@@ -95,3 +95,16 @@ SELECT count(*) FROM (SELECT 1 / qty AS unused FROM sales) d
 SELECT (SELECT count(*) FROM makers m WHERE m.code = s.code) AS n, count(*) FROM sales s GROUP BY 1
 SELECT DISTINCT (SELECT min(name) FROM makers m WHERE m.code = s.code) FROM sales s ORDER BY 1
 unsupported SELECT id FROM sales ORDER BY id LIMIT (SELECT count(*) FROM parts)
+
+-- Uncorrelated aggregates run first, and fail only if a row needs them
+SELECT id, (SELECT sum(10 / qty) FROM sales) FROM nothings
+SELECT id, CASE WHEN id < 0 THEN (SELECT sum(10 / qty) FROM sales) END FROM parts
+error SELECT id, (SELECT sum(10 / qty) FROM sales) FROM parts
+SELECT id FROM sales WHERE price > (SELECT avg(rating) FROM makers WHERE rating < (SELECT max(price) FROM sales WHERE id < 2))
+SELECT s.id FROM makers m LEFT JOIN sales s USING (code) WHERE s.at > (SELECT max(at) FROM sales) - interval '11 months'
+SELECT id FROM sales WHERE qty > (SELECT max(qty) FROM nothings) OR id = (SELECT count(*) FROM nothings)
+
+-- A row against a subquery's
+SELECT id FROM sales WHERE (code, part) = (SELECT code, part FROM sales ORDER BY id LIMIT 1)
+SELECT id, (qty, id) < (SELECT max(qty), min(id) FROM sales t WHERE t.code = s.code) FROM sales s
+error SELECT id FROM sales WHERE (id, qty) = (SELECT id, qty FROM sales)

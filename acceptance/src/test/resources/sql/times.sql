@@ -25,3 +25,6 @@ error SELECT date_trunc('eon', at) FROM sales
 unsupported SELECT to_char(at, 'YYYY') FROM sales
 unsupported SELECT interval '1-2' year to month
 unsupported SELECT 'infinity'::timestamp
+SELECT at AT TIME ZONE 'UTC', at AT TIME ZONE 'UTC' AT TIME ZONE 'utc' FROM sales
+unsupported SELECT at AT TIME ZONE 'Europe/Berlin' FROM sales
+unsupported SELECT make_interval(days => qty) FROM sales WHERE id = 0

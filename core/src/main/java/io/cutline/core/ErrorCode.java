@@ -88,6 +88,11 @@ public enum ErrorCode {
         return sqlState;
     }
 
+    /** Whether some value was at fault, as in a division by zero, and not the statement or the cluster. */
+    public boolean isAboutValues() {
+        return sqlState.startsWith("21") || sqlState.startsWith("22");
+    }
+
     public int httpStatus() {
         return httpStatus;
     }

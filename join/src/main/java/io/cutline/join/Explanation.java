@@ -50,7 +50,9 @@ final class Explanation {
         Split split = new Split(List.of(), flow.steps());
         List<String> columns = switch (flow.source()) {
             case Flow.Scan scan -> {
-                split = reportOf(scan).map(report -> report.split).orElseGet(() -> Split.of(flow.steps(), _ -> true));
+                split = reportOf(scan)
+                        .map(report -> report.split)
+                        .orElseGet(() -> Split.of(flow.steps(), _ -> true, _ -> false));
                 yield scan(scan, split, indent);
             }
             case Flow.Values values -> {

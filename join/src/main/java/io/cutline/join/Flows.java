@@ -9,6 +9,7 @@ import io.cutline.join.operator.Step;
 import io.cutline.join.operator.Table;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Division;
+import io.cutline.join.strategy.EarlyAggregate;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.Shortlist;
 import io.cutline.join.strategy.Strategy;
@@ -66,7 +67,7 @@ final class Flows {
         if (barren >= 0) {
             context.open(steps.subList(barren, steps.size()), out).finish();
         } else if (flow.source() instanceof Flow.Scan scan) {
-            scans.run(scan, List.of(), steps, context, out);
+            scans.run(scan, List.of(), EarlyAggregate.rewrite(steps, strategy, this::table), context, out);
         } else {
             Sink sink = context.open(steps, out);
             feed(flow.source(), sink);

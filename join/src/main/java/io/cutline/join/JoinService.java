@@ -73,15 +73,17 @@ public final class JoinService implements Engine, AutoCloseable {
 
     @Override
     public Execution start(Query query) {
-        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), Scans::plan);
+        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), Subqueries::plan);
     }
 
     @Override
     public List<String> explain(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
             Control control = new Control();
-            Strategy strategy = new Scans(coordinator, query, control, memory, false).plan();
-            List<String> lines = new ArrayList<>(new Explanation(strategy, query, Optional.empty()).lines());
+            Scans scans = new Scans(coordinator, query, control, memory, false);
+            Strategy strategy = scans.plan(query.plan(), unknown -> unknown);
+            List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
+            lines.addAll(new Explanation(strategy, query, Optional.empty()).lines());
             lines.addAll(new Shares(coordinator, query, control, () -> {}).forecast(strategy));
             return lines;
         }
@@ -97,7 +99,7 @@ public final class JoinService implements Engine, AutoCloseable {
     public double estimateRows(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
             Scans scans = new Scans(coordinator, query, new Control(), memory, false);
-            return Planner.estimate(query.plan(), new Binding(List.of(), 0), scans::estimate)
+            return Planner.estimate(query.plan(), new Binding(List.of(), 0), scans)
                     .rows();
         }
     }

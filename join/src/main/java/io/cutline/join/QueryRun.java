@@ -4,7 +4,9 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.join.admission.Place;
+import io.cutline.join.operator.Gathering;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.operator.Sink;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Cursor;
@@ -23,7 +25,7 @@ final class QueryRun implements Execution {
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final Place place;
-    private final Function<Scans, Strategy> planner;
+    private final Function<Subqueries, Strategy> planner;
     private final Control control = new Control();
     private final Handoff handoff = new Handoff();
     private volatile Attempt attempt;
@@ -32,7 +34,7 @@ final class QueryRun implements Execution {
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
     private boolean frugal;
 
-    QueryRun(Coordinator coordinator, Engine.Query query, Place place, Function<Scans, Strategy> planner) {
+    QueryRun(Coordinator coordinator, Engine.Query query, Place place, Function<Subqueries, Strategy> planner) {
         this.coordinator = coordinator;
         this.query = query;
         this.place = place;
@@ -135,16 +137,28 @@ final class QueryRun implements Execution {
             try (memory;
                     spill) {
                 control.checkpoint();
-                Strategy strategy = planner.apply(scans);
-                analysis = () -> Stream.concat(
-                                new Explanation(strategy, query, Optional.of(scans.reports())).lines().stream(),
-                                shares.analysis().stream())
+                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+                Strategy strategy = planner.apply(subqueries);
+                analysis = () -> Stream.of(
+                                subqueries.analysis(),
+                                new Explanation(strategy, query, Optional.of(scans.reports())).lines(),
+                                shares.analysis())
+                        .flatMap(List::stream)
                         .toList();
-                new Flows(strategy, scans, shares, memory, spill, this::checkpoint)
-                        .run(strategy.answer(), this::answer);
+                run(strategy, this::answer);
             } finally {
                 place.leave();
             }
+        }
+
+        private void run(Strategy strategy, Sink out) {
+            new Flows(strategy, scans, shares, memory, spill, this::checkpoint).run(strategy.answer(), out);
+        }
+
+        private Batch rowOf(Strategy subquery) {
+            Gathering rows = new Gathering(memory);
+            run(subquery, rows);
+            return rows.batches().getFirst();
         }
 
         private void checkpoint() {

@@ -2,6 +2,9 @@ package io.cutline.join;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.join.dispatch.Dispatcher;
 import io.cutline.join.dispatch.Traffic;
@@ -12,6 +15,7 @@ import io.cutline.join.operator.Memory;
 import io.cutline.join.operator.Sink;
 import io.cutline.join.operator.SpilledTable;
 import io.cutline.join.operator.Step;
+import io.cutline.join.plan.Plan;
 import io.cutline.join.strategy.Binding;
 import io.cutline.join.strategy.Estimate;
 import io.cutline.join.strategy.Flow;
@@ -31,13 +35,14 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
-final class Scans {
+final class Scans implements Planner.Counts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
@@ -47,11 +52,15 @@ final class Scans {
     /** A filter of more keys than that allows gets no larger, and lets more strangers through. */
     private static final int MEMORY_PER_FILTERED_KEY = 64;
 
+    /** A worker joins a whole batch before it sees that its page is full. */
+    private static final int MOST_MATCHES_SENT = 64;
+
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final Control control;
     private final Memory memory;
     private final long mostBytesSent;
+    private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private volatile boolean windingDown;
     private volatile List<Cursor> unread = List.of();
@@ -66,14 +75,15 @@ final class Scans {
                 frugal ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
     }
 
-    Strategy plan() {
-        long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    /** @param subresults as in {@link Binding} */
+    Strategy plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
         boolean alwaysFilter = query.keyTravel() == Engine.KeyTravel.FILTER;
-        return Planner.plan(query.plan(), new Binding(query.params(), nowMicros), this::estimate, alwaysFilter);
+        return Planner.plan(plan, new Binding(query.params(), nowMicros, subresults), this, alwaysFilter);
     }
 
     /** Counts on this node's own copies, which takes no round trip. Only a node that has none asks another. */
-    Estimate estimate(String name, ScanSpec spec) {
+    @Override
+    public Estimate estimate(String name, ScanSpec spec) {
         IndexInfo index = query.indices().get(name);
         Fragment.Target target = new Fragment.Target(index);
         IntStream local = index.groups().stream()
@@ -91,6 +101,19 @@ final class Scans {
         return new Estimate(sample.matches() * scale + (scale - 1) / 2, sample.documents() * scale);
     }
 
+    @Override
+    public Vector someValues(String name, Column column, int most) {
+        IndexInfo index = query.indices().get(name);
+        var spec = new ScanSpec(List.of(column), Expr.TRUE, List.of(), List.of(0));
+        List<Step> first = List.of(new Step.Limit(0, most));
+        var fragment = new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, List.of(), Map.of(), first);
+        try (Memory held = memory.part()) {
+            Gathering rows = new Gathering(held);
+            drain(open(index, cursors(index, allShards(index).limit(1)), fragment, held), rows);
+            return rows.drain(List.of(column.type())).column(0);
+        }
+    }
+
     /**
      * Runs a scan and the steps after it, each where it is cheapest, and finishes the sink.
      *
@@ -103,15 +126,19 @@ final class Scans {
         long mostBytes = resumable ? 0 : mostBytesSent;
         IntPredicate sendable =
                 table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytes;
+        IntPredicate hasHotKey =
+                table -> tables.apply(table).rowsOfEachKey().anyMatch(rows -> rows > MOST_MATCHES_SENT);
         var choice = new KeyChoice(
                 scan,
                 context.tables(),
                 query.keyTravel(),
                 spec -> estimate(scan.index(), spec).rows());
         SentKeys keys = choice.choose(
-                Split.of(steps, sendable).joinedOnWorkers(), index.settings().maxTermsCount(), mostBytes);
+                Split.of(steps, sendable, hasHotKey).joinedOnWorkers(),
+                index.settings().maxTermsCount(),
+                mostBytes);
         addSpilledKeys(scan, context, keys);
-        Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)));
+        Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(

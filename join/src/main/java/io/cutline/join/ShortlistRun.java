@@ -111,7 +111,7 @@ final class ShortlistRun {
                 return order < 0;
             }
         }
-        return false;
+        return foundOrder.keys().isEmpty();
     }
 
     private static Step.Sort lastSort(Flow flow) {

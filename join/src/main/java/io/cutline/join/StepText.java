@@ -2,10 +2,12 @@ package io.cutline.join;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
+import io.cutline.core.expr.aggregate.Accumulator;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Step;
 import io.cutline.join.strategy.Strategy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -41,6 +43,7 @@ final class StepText {
             case Step.Hash _ -> "hash " + columns.getFirst();
             case Step.Probe probe -> join(probe);
             case Step.Aggregate aggregate -> aggregate(aggregate);
+            case Step.Sort sort when sort.keys().isEmpty() -> "any " + sort.keep();
             case Step.Sort sort ->
                 (sort.keep() == Step.ALL ? "sort by " : "top " + sort.keep() + " by ")
                         + sort.keys().stream()
@@ -84,22 +87,47 @@ final class StepText {
 
     private String aggregate(Step.Aggregate aggregate) {
         if (aggregate.phase().takesStates()) {
+            if (!aggregate.phase().givesStates()) {
+                columns = results(aggregate);
+            }
             return "merge the partial results";
         }
         List<String> calls = aggregate.calls().stream()
-                .map(call -> "%s(%s%s)"
-                        .formatted(
-                                lower(call.kind()),
-                                call.distinct() ? "distinct " : "",
-                                call.args().isEmpty() ? "*" : names(call.args())))
+                .map(call -> call.merges()
+                        ? columns.get(call.args().getFirst())
+                        : "%s(%s%s)"
+                                .formatted(
+                                        lower(call.kind()),
+                                        call.distinct() ? "distinct " : "",
+                                        call.args().isEmpty() ? "*" : names(call.args())))
                 .toList();
         String groups = names(aggregate.groupBy());
-        columns = Stream.concat(aggregate.groupBy().stream().map(columns::get), calls.stream())
-                .toList();
+        columns = new ArrayList<>(aggregate.groupBy().stream().map(columns::get).toList());
+        for (int call = 0; call < calls.size(); call++) {
+            int width = aggregate.phase().givesStates() ? stateWidth(aggregate, call) : 1;
+            columns.addAll(Collections.nCopies(width, calls.get(call)));
+        }
         return (aggregate.phase() == Step.Aggregate.Phase.PARTIAL ? "partial " : "")
                 + (calls.isEmpty()
                         ? "distinct " + groups
                         : "aggregate " + String.join(", ", calls) + (groups.isEmpty() ? "" : " by " + groups));
+    }
+
+    /** Each column of a call's state has the call's name. */
+    private List<String> results(Step.Aggregate aggregate) {
+        List<String> results =
+                new ArrayList<>(columns.subList(0, aggregate.groupBy().size()));
+        for (int call = 0, column = results.size(); call < aggregate.calls().size(); call++) {
+            results.add(columns.get(column));
+            column += stateWidth(aggregate, call);
+        }
+        return results;
+    }
+
+    private static int stateWidth(Step.Aggregate aggregate, int call) {
+        return Accumulator.of(aggregate.calls().get(call), aggregate.types())
+                .stateTypes()
+                .size();
     }
 
     private static String limit(Step.Limit limit) {

@@ -80,7 +80,8 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
             return plan(depth);
         }
         Plan shared = plan(depth - 1);
-        return new Plan.With(List.of(shared), join(union(new Plan.Shared(0, shared.types())), plan(depth - 1)));
+        return new Plan.With(
+                List.of(), List.of(shared), join(union(new Plan.Shared(0, shared.types())), plan(depth - 1)));
     }
 
     /** As {@link #shrunkJoins}, and sometimes as the input of a further join. */

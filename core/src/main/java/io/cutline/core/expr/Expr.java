@@ -47,6 +47,9 @@ public sealed interface Expr {
     /** A statement's parameter, counted from 0. It is replaced by a literal before the plan runs. */
     record Param(int index, Type type) implements Expr {}
 
+    /** A column of the one row of an uncorrelated subquery, which runs first. It too is replaced by a literal. */
+    record Subresult(int subquery, int column, Type type) implements Expr {}
+
     record Call(Op op, Type type, List<Expr> args) implements Expr {
         public Call {
             args = List.copyOf(args);

@@ -27,6 +27,7 @@ public final class ExprPrinter {
         return switch (expr) {
             case Expr.Ref ref -> names.apply(ref.index());
             case Expr.Param param -> "$" + (param.index() + 1);
+            case Expr.Subresult result -> "subquery" + (result.subquery() + 1) + ".column" + (result.column() + 1);
             case Expr.Literal literal -> literal(literal.type(), literal.value());
             case Expr.Call call -> call(call);
         };

@@ -1,5 +1,6 @@
 package io.cutline.core.expr;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.data.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -23,6 +24,15 @@ public final class Exprs {
 
     public static Expr not(Expr condition) {
         return call(Op.NOT, Type.BOOLEAN, condition);
+    }
+
+    /** An expression that fails in this way on any row that reaches it. */
+    public static Expr raising(CutlineException failure, Type type) {
+        return call(
+                Op.RAISE,
+                type,
+                new Expr.Literal(Type.TEXT, failure.code().name()),
+                new Expr.Literal(Type.TEXT, failure.getMessage()));
     }
 
     /** The flat conjunction. Of no conditions it is TRUE. */

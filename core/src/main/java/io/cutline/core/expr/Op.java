@@ -34,6 +34,8 @@ public enum Op {
     MATCH,
     /** A scalar subquery's count of rows, then its value. Gives the value, or an error for a count above one. */
     ONLY_ROW,
+    /** The name of an error code, then a message. Raises that error. */
+    RAISE,
 
     // Numbers, and for the first six also times and intervals.
     ADD,

@@ -39,6 +39,7 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
                         case SpilledTable table -> new SpilledJoining(probe, table, this, sink);
                     };
                 case Step.Aggregate aggregate -> new Aggregating(aggregate, this, sink);
+                case Step.Sort sort when sort.keys().isEmpty() -> new Limiting(new Step.Limit(0, sort.keep()), sink);
                 case Step.Sort sort -> new Sorting(sort, this, sink);
                 case Step.Limit limit -> new Limiting(limit, sink);
                 case Step.GroupLimit limit -> new GroupLimiting(limit, sink);

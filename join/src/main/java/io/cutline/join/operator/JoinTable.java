@@ -111,6 +111,17 @@ public final class JoinTable implements Table {
         return chains.first().length;
     }
 
+    /** For each distinct key, how many rows have it. */
+    public IntStream rowsOfEachKey() {
+        return Arrays.stream(chains.first()).map(first -> {
+            int length = 0;
+            for (int row = first; row >= 0; row = nextMatch(row)) {
+                length++;
+            }
+            return length;
+        });
+    }
+
     /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */
     public Vector distinct(int key) {
         Vector column = keyColumn(key);

@@ -74,7 +74,7 @@ public sealed interface Step {
         }
     }
 
-    /** The first {@code keep} rows in order. */
+    /** The first {@code keep} rows in order, or with no keys any rows. */
     record Sort(List<Type> types, List<SortKey> keys, long keep) implements Step {}
 
     record Limit(long offset, long count) implements Step {

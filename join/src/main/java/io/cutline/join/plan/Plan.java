@@ -94,10 +94,12 @@ public sealed interface Plan {
     }
 
     /**
-     * The top of a plan that reads some rows more than once. Each of {@code shared} runs at most once, and may read those
-     * before it.
+     * The top of a plan that has parts of its own. Each part runs at most once, and may read those before it in its list.
+     *
+     * @param subqueries each gives one row, for {@code Expr.Subresult}s anywhere in the plan, and reads no shared plan
+     * @param shared what {@link Shared} refers to
      */
-    record With(List<Plan> shared, Plan body) implements Plan {
+    record With(List<Plan> subqueries, List<Plan> shared, Plan body) implements Plan {
         @Override
         public List<Type> types() {
             return body.types();

@@ -14,11 +14,30 @@ import io.cutline.join.plan.Plan;
 import io.cutline.shard.ScanSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
-/** What differs between runs of one plan. */
-public record Binding(List<Expr.Literal> params, long nowMicros) {
+/**
+ * What differs between runs of one plan.
+ *
+ * @param subresults gives the value of a subquery. For EXPLAIN, which runs nothing, it gives back its argument
+ */
+public record Binding(List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults) {
+    public Binding(List<Expr.Literal> params, long nowMicros) {
+        this(params, nowMicros, unknown -> unknown);
+    }
+
     public Expr bind(Expr expr) {
-        return Folding.fold(Exprs.bind(expr, params, nowMicros));
+        return Exprs.rewrite(
+                Exprs.bind(expr, params, nowMicros),
+                node -> node instanceof Expr.Subresult result ? subresults.apply(result) : Folding.foldRoot(node));
+    }
+
+    /** The scan without the conditions that await a subquery. */
+    ScanSpec bindKnown(Plan.Scan scan) {
+        List<Expr> known = Exprs.conjuncts(bind(scan.filter())).stream()
+                .filter(condition -> !Exprs.anyMatch(condition, Expr.Subresult.class::isInstance))
+                .toList();
+        return new ScanSpec(scan.columns(), Exprs.and(known), List.of(), scan.output());
     }
 
     ScanSpec bind(Plan.Scan scan) {

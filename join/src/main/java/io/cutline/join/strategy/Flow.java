@@ -5,9 +5,9 @@ import io.cutline.join.operator.Step;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Fragment;
 import io.cutline.shard.ScanSpec;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Rows from a source, passed through steps. */
 public record Flow(Source source, List<Step> steps) {
@@ -48,8 +48,21 @@ public record Flow(Source source, List<Step> steps) {
     }
 
     Flow then(Step step) {
-        List<Step> longer = new ArrayList<>(steps);
-        longer.add(step);
+        return then(List.of(step));
+    }
+
+    /** What shrinks the rows of a union is also done within each of its inputs, where the workers can do it. */
+    Flow then(List<Step> more) {
+        List<Step> longer = Stream.concat(steps.stream(), more.stream()).toList();
+        if (source instanceof Union union && steps.stream().allMatch(Split::isLocal)) {
+            Optional<Split> halves = Split.before(longer, steps.size());
+            if (halves.isPresent()) {
+                List<Flow> inputs = union.inputs().stream()
+                        .map(input -> input.then(halves.get().onWorkers()))
+                        .toList();
+                return new Flow(new Union(inputs), halves.get().onCoordinator());
+            }
+        }
         return new Flow(source, longer);
     }
 }

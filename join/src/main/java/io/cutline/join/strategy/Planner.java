@@ -1,7 +1,9 @@
 package io.cutline.join.strategy;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
@@ -17,9 +19,13 @@ import java.util.stream.IntStream;
 
 /** Turns a plan into flows. The smaller side of each join becomes a table, and its keys a demand on the other. */
 public final class Planner {
-    /** Counts what a scan would match now. */
+    /** What the shards hold now. */
     public interface Counts {
-        Estimate of(String index, ScanSpec scan);
+        /** Counts what a scan would match. */
+        Estimate estimate(String index, ScanSpec scan);
+
+        /** At most this many values of a column, from one shard and about in the order in which they were written. */
+        Vector someValues(String index, Column column, int most);
     }
 
     private final Binding binding;
@@ -55,7 +61,10 @@ public final class Planner {
                 flow(project.input(), Demand.through(project, demands))
                         .then(new Step.Project(
                                 project.columns().stream().map(binding::bind).toList()));
-            case Plan.Join join -> join(join, Demand.toLeft(join, demands), Demand.toRight(join, demands));
+            case Plan.Join join ->
+                JoinOrder.improve(join, estimates)
+                        .map(better -> flow(better, demands))
+                        .orElseGet(() -> join(join, Demand.toLeft(join, demands), Demand.toRight(join, demands)));
             case Plan.Aggregate aggregate -> aggregate(aggregate, Demand.through(aggregate, demands));
             case Plan.Sort sort -> shortlisting.standingIn(sort).orElseGet(() -> sort(sort, demands));
             case Plan.GroupLimit limit -> groupLimit(limit, Demand.through(limit, demands));
@@ -121,13 +130,29 @@ public final class Planner {
     }
 
     private Flow aggregate(Plan.Aggregate aggregate, List<Demand> demands) {
-        Flow input = flow(aggregate.input(), demands);
-        List<Type> types = aggregate.input().types();
-        List<AggregateCall> calls = aggregate.calls();
-        // DISTINCT aggregates have no partial state, but if there is no other kind, workers can still drop repeats.
-        boolean repeatsAreIdle = !calls.isEmpty() && calls.stream().allMatch(AggregateCall::distinct);
-        return (repeatsAreIdle ? distinct(input, types) : input)
-                .then(new Step.Aggregate(Step.Aggregate.Phase.WHOLE, types, aggregate.groupBy(), calls));
+        var whole = new Step.Aggregate(
+                Step.Aggregate.Phase.WHOLE, aggregate.input().types(), aggregate.groupBy(), aggregate.calls());
+        if (aggregate.groupBy().isEmpty()
+                && aggregate.calls().size() == 1
+                && isExtreme(aggregate.calls().getFirst())) {
+            // Scans and joins can stop early for the first row of an order.
+            AggregateCall call = aggregate.calls().getFirst();
+            SortKey order = new SortKey(call.args().getFirst(), call.kind() == AggregateCall.Kind.MAX, false);
+            Plan first = new Plan.Sort(
+                    aggregate.input(),
+                    List.of(order),
+                    new Expr.Literal(Type.BIGINT, null),
+                    new Expr.Literal(Type.BIGINT, 1L));
+            return flow(first, List.of()).then(whole);
+        }
+        boolean distinct = aggregate.calls().stream().anyMatch(AggregateCall::distinct);
+        return flow(aggregate.input(), demands).then(distinct ? DistinctAggregate.inTwoSteps(whole) : List.of(whole));
+    }
+
+    private static boolean isExtreme(AggregateCall call) {
+        return (call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX)
+                && call.filter() < 0
+                && call.type().storage() != Type.Storage.OBJECT;
     }
 
     private Flow sort(Plan.Sort sort, List<Demand> demands) {
@@ -140,6 +165,11 @@ public final class Planner {
         if (!sort.keys().isEmpty()) {
             Step.Sort step = new Step.Sort(sort.types(), sort.keys(), limit.end());
             flow = shortlisting.improve(sort.input(), step, flow.then(step));
+        } else if (limit.end() < Step.ALL) {
+            flow = shortlisting.improve(
+                    sort.input(),
+                    new Step.Sort(sort.types(), List.of(), limit.end()),
+                    flow.then(new Step.Limit(0, limit.end())));
         }
         return limited ? flow.then(limit) : flow;
     }

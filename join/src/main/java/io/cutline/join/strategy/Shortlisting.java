@@ -5,9 +5,11 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.join.operator.Step;
 import io.cutline.join.plan.Plan;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Plans a {@link Shortlist} for each ORDER BY with a LIMIT over a join, if one is likely to pay. */
 final class Shortlisting {
@@ -30,17 +32,40 @@ final class Shortlisting {
 
     /** A flow that gives the same rows as {@code whole}, which sorts {@code input} by {@code step}. */
     Flow improve(Plan input, Step.Sort step, Flow whole) {
-        int first = step.keys().getFirst().column();
-        Type type = step.types().get(first);
-        // A scan cannot stop early on text or on two values. Within a shortlist, another would double the planning at
-        // each level.
-        if (step.keep() == Step.ALL || type == Type.TEXT || type == Type.BOOLEAN || !standIns.isEmpty()) {
+        // Within a shortlist, another would double the planning at each level.
+        if (step.keep() == Step.ALL || !standIns.isEmpty()) {
             return whole;
         }
-        return Lineage.of(input, first)
-                .filter(lineage -> !lineage.partners().isEmpty())
+        return (step.keys().isEmpty() ? ofLargestScan(input) : ofFirstKey(input, step))
                 .map(lineage -> plan(lineage, new ShortlistCosts(input, lineage, step.keep(), estimates), step, whole))
                 .orElse(whole);
+    }
+
+    /** A scan cannot stop early on text or on two values, so it must be one that would be read whole anyway. */
+    private Optional<Lineage> ofFirstKey(Plan input, Step.Sort step) {
+        int first = step.keys().getFirst().column();
+        boolean stopsEarly =
+                step.types().get(first) != Type.TEXT && step.types().get(first) != Type.BOOLEAN;
+        return throughJoins(input, first)
+                .filter(lineage -> stopsEarly
+                        || lineage.partners().stream()
+                                .allMatch(partner -> rows(lineage.scan()) <= rows(partner.plan())));
+    }
+
+    /** Without an order any rows will do, and those of the largest side are the likeliest to find partners. */
+    private Optional<Lineage> ofLargestScan(Plan input) {
+        return IntStream.range(0, input.types().size())
+                .mapToObj(column -> throughJoins(input, column))
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingDouble(lineage -> rows(lineage.scan())));
+    }
+
+    private static Optional<Lineage> throughJoins(Plan input, int column) {
+        return Lineage.of(input, column).filter(lineage -> !lineage.partners().isEmpty());
+    }
+
+    private double rows(Plan plan) {
+        return estimates.of(plan, List.of()).rows();
     }
 
     private Flow plan(Lineage lineage, ShortlistCosts costs, Step.Sort step, Flow whole) {

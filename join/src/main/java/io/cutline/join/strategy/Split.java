@@ -1,6 +1,8 @@
 package io.cutline.join.strategy;
 
 import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
 import io.cutline.join.operator.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,16 +16,46 @@ import java.util.stream.Stream;
 /** The steps after a scan, divided between the workers and the coordinator so that little travels. */
 public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
     /**
-     * Workers join only where they can aggregate or limit afterwards. Otherwise joining first would only add to what
-     * they send, and without bound where keys repeat.
+     * Workers join only where that lets them send less: they can aggregate or limit afterwards, or the join drops rows that
+     * its keys could not. Otherwise joining first would only add to what they send, and without bound where keys repeat.
      *
      * @param broadcastable whether a table is small enough to send to every worker
+     * @param hasHotKey whether one row may meet very many of a table's
      */
-    public static Split of(List<Step> steps, IntPredicate broadcastable) {
+    public static Split of(List<Step> steps, IntPredicate broadcastable, IntPredicate hasHotKey) {
         int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
-        int local = countWhile(steps, Split::isLocal);
-        return before(steps, rowByRow)
-                .orElseGet(() -> new Split(steps.subList(0, local), steps.subList(local, steps.size())));
+        return before(steps, rowByRow).orElseGet(() -> {
+            int end = countWhile(steps, Split::isLocal);
+            for (int at = end; at < rowByRow && !multiplies(steps.get(at), hasHotKey); at++) {
+                if (dropsRows(steps, at) || (at == end && isLocal(steps.get(at)))) {
+                    end = at + 1;
+                }
+            }
+            return new Split(steps.subList(0, end), steps.subList(end, steps.size()));
+        });
+    }
+
+    private static boolean multiplies(Step step, IntPredicate hasHotKey) {
+        return step instanceof Step.Probe probe && probe.pairs() && hasHotKey.test(probe.table());
+    }
+
+    /** Whether a step drops rows that no filter by keys has dropped in the scan. */
+    private static boolean dropsRows(List<Step> steps, int at) {
+        return switch (steps.get(at)) {
+            case Step.Filter _ -> true;
+            case Step.Probe probe when probe.keepsUnmatchedInput() -> !probe.pairs();
+            case Step.Probe probe ->
+                !probe.residual().equals(Expr.TRUE)
+                        || (at > 0
+                                && steps.get(at - 1) instanceof Step.Project project
+                                && computes(project, probe.keys()));
+            default -> false;
+        };
+    }
+
+    private static boolean computes(Step.Project project, List<Integer> columns) {
+        return columns.stream()
+                .anyMatch(column -> !(Exprs.withoutWidening(project.columns().get(column)) instanceof Expr.Ref));
     }
 
     /** Gives workers the steps before this one and its partial form, if it has one. */
@@ -32,9 +64,9 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
             return Optional.empty();
         }
         Step next = steps.get(position);
-        return partial(next).map(partial -> {
+        return partial(steps.subList(position, steps.size())).map(partial -> {
             List<Step> onWorkers = new ArrayList<>(steps.subList(0, position));
-            onWorkers.add(partial);
+            onWorkers.addAll(partial);
             List<Step> onCoordinator = new ArrayList<>(steps.subList(position, steps.size()));
             if (next instanceof Step.Aggregate aggregate) {
                 onCoordinator.set(0, aggregate.fromStates());
@@ -66,14 +98,22 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
         return step instanceof Step.Probe probe && !probe.tracksTable() && broadcastable.test(probe.table());
     }
 
-    /** What may be done to any share of the rows, before the step itself takes all the shares. */
-    private static Optional<Step> partial(Step step) {
-        return switch (step) {
+    /** What may be done to any share of the rows, before the first of these steps takes all the shares. */
+    private static Optional<List<Step>> partial(List<Step> steps) {
+        return switch (steps.getFirst()) {
             case Step.Aggregate aggregate
             when aggregate.calls().stream().noneMatch(AggregateCall::distinct) ->
-                Optional.of(aggregate.in(Step.Aggregate.Phase.PARTIAL));
-            case Step.Sort sort when sort.keep() < Step.ALL -> Optional.of(sort);
-            case Step.Limit limit when limit.end() < Step.ALL -> Optional.of(new Step.Limit(0, limit.end()));
+                Optional.of(List.of(aggregate.in(Step.Aggregate.Phase.PARTIAL)));
+            case Step.Sort sort when sort.keep() < Step.ALL -> Optional.of(List.of(sort));
+            case Step.Sort sort
+            when steps.size() > 1
+                    && steps.get(1) instanceof Step.GroupLimit each
+                    && each.limit().end() < Step.ALL ->
+                Optional.of(List.of(
+                        sort,
+                        new Step.GroupLimit(
+                                each.groupBy(), new Step.Limit(0, each.limit().end()))));
+            case Step.Limit limit when limit.end() < Step.ALL -> Optional.of(List.of(new Step.Limit(0, limit.end())));
             default -> Optional.empty();
         };
     }

@@ -59,7 +59,9 @@ public record Fragment(
 
     /** The scan column by which the last step sorts first, if it sorts and that column reaches it unchanged. */
     Optional<SortKey> firstSortKey() {
-        if (steps.isEmpty() || !(steps.getLast() instanceof Step.Sort sort)) {
+        if (steps.isEmpty()
+                || !(steps.getLast() instanceof Step.Sort sort)
+                || sort.keys().isEmpty()) {
             return Optional.empty();
         }
         SortKey key = sort.keys().getFirst();

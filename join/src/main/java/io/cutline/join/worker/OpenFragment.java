@@ -5,6 +5,8 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.join.operator.Context;
@@ -120,6 +122,16 @@ final class OpenFragment {
 
     boolean hasManyKeys() {
         return batchCount() > 1 || !(fragment.scan().sieves().isEmpty() || readsBestFirst());
+    }
+
+    /** Whether it aggregates rows that no list picks out, which is likely to take long enough for several threads. */
+    boolean aggregatesMany() {
+        return terms.isEmpty()
+                && fragment.steps().stream().anyMatch(Step.Aggregate.class::isInstance)
+                && Exprs.conjuncts(fragment.scan().filter()).stream()
+                        .noneMatch(condition -> condition instanceof Expr.Call call
+                                && (call.op() == Op.EQ || call.op() == Op.IN)
+                                && Exprs.withoutWidening(call.arg(0)) instanceof Expr.Ref);
     }
 
     /** Whether so many rows are likely to leave that an unordered scan would overflow its page, and be thrown away. */

@@ -2,6 +2,7 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.sql.algebra.Lists;
@@ -73,7 +74,7 @@ final class CallBinder {
         } else if (star && call.distinct()) {
             throw ErrorCode.SYNTAX_ERROR.error("DISTINCT needs a column, not *");
         }
-        Typing.Aggregate function = typing.aggregate(call.name(), star ? List.of() : Lists.map(call.args(), terms));
+        Typing.Aggregate function = star ? typing.aggregate(call.name(), List.of()) : function(call, terms);
         Expr filter = call.filter() == null ? null : typing.condition(terms.apply(call.filter()), "FILTER");
         List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
         BitSet read = binder.workspace().reads(inputs);
@@ -88,5 +89,19 @@ final class CallBinder {
             throw ErrorCode.GROUPING_ERROR.error("aggregate function calls cannot be nested");
         }
         return owner.aggregates().measure(function, call.distinct(), filter);
+    }
+
+    private Typing.Aggregate function(Term.Call call, Function<Term, Expr> terms) {
+        if (call.name().equals("count") && call.args().size() == 1) {
+            if (call.args().getFirst() instanceof Term.Row row) {
+                // A row of NULLs is counted too, and only the first argument is tested for NULL.
+                List<Expr> items = Lists.map(row.items(), item -> typing.resolved(terms.apply(item)));
+                return new Typing.Aggregate(
+                        AggregateCall.Kind.COUNT, Type.BIGINT, Lists.concat(List.of(Expr.TRUE), items));
+            } else if (call.args().getFirst() instanceof Term.Star star && !call.distinct()) {
+                return typing.aggregate("count", List.of(scope.id(star)));
+            }
+        }
+        return typing.aggregate(call.name(), Lists.map(call.args(), terms));
     }
 }

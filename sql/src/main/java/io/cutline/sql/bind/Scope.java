@@ -1,6 +1,8 @@
 package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.expr.Expr;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
@@ -82,6 +84,16 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
         }
         String table = String.join(".", withoutSchema(star.table()));
         return Names.shown(table(table).orElseThrow(() -> noTable(table, star.at())));
+    }
+
+    /** What is NULL just where an outer join has made up an index's whole row. */
+    Expr id(Term.Star row) {
+        String table = String.join(".", withoutSchema(row.table()));
+        return table(table).orElseThrow(() -> noTable(table, row.at())).stream()
+                .filter(field -> field.hidden() && field.name().equals(Column.ID.name()))
+                .map(Field::value)
+                .findFirst()
+                .orElseThrow(() -> SqlException.unsupported("a whole row as a value", row.at()));
     }
 
     /** Every index is in the schema {@code public} of the database {@code cutline}. */

@@ -137,11 +137,12 @@ final class TermBinder {
     }
 
     private Expr infix(String symbol, Term left, Term right) {
-        if (!(left instanceof Term.Row && right instanceof Term.Row && OPPOSITES.containsKey(symbol))) {
+        boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
+        if (!rows || !OPPOSITES.containsKey(symbol)) {
             return typing.operator(symbol, expr(left), expr(right));
         }
         List<Expr> lefts = items(left);
-        List<Expr> rights = items(right);
+        List<Expr> rights = right instanceof Term.Scalar scalar ? onlyRow(scalar) : items(right);
         List<Expr> compared = compare(symbol, lefts, rights);
         if (symbol.equals("=") || symbol.equals("<>")) {
             return symbol.equals("=") ? Exprs.and(compared) : Exprs.or(compared);
@@ -192,6 +193,13 @@ final class TermBinder {
         }
 
         return standIn(new Subquery.Scalar(output.rows()));
+    }
+
+    private List<Expr> onlyRow(Term.Scalar scalar) {
+        Node rows = subquery(scalar.query()).rows();
+        return Lists.map(
+                rows.columns(),
+                column -> standIn(new Subquery.Scalar(binder.workspace().project(rows, List.of(column)))));
     }
 
     /** A comparison holds for ALL rows unless its opposite holds for ANY. */

@@ -51,6 +51,8 @@ public final class Lexer {
         } else if ((first == 'e' || first == 'E') && charAt(at + 1) == '\'') {
             at++;
             return new Token(Kind.STRING, Escapes.decode(string(true), start), start);
+        } else if (text.regionMatches(true, at, "u&'", 0, 3)) {
+            throw SqlException.unsupported("a U& string", start);
         } else if (first == '"') {
             return quotedName();
         } else if (first == '$') {

@@ -175,6 +175,7 @@ final class QueryParser {
     }
 
     private Term groupKey() {
+        tokens.refuse("GROUP BY DISTINCT", "distinct");
         tokens.refuse("ROLLUP", "rollup", "(");
         tokens.refuse("CUBE", "cube", "(");
         tokens.refuse("GROUPING SETS", "grouping", "sets");

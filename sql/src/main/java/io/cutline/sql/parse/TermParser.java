@@ -87,6 +87,7 @@ final class TermParser {
             case "^" -> Level.POWER;
             case "at" -> tokens.sees("at", "time", "zone") ? Level.ZONE : Level.NONE;
             case "collate" -> Level.COLLATE;
+            case "=>" -> Level.NONE;
             case "::", "[" -> Level.CAST;
             case "operator" -> tokens.sees("operator", "(") ? Level.OTHER : Level.NONE;
             default -> Lexer.isOperatorChar(token.text().charAt(0)) ? Level.OTHER : Level.NONE;

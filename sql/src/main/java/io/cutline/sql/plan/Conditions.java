@@ -79,6 +79,24 @@ final class Conditions {
         return List.copyOf(bounds.subList(given, bounds.size()));
     }
 
+    /** From {@code (a.x = 1 AND b.y = 2) OR (a.x = 3 AND b.y = 4)} follows {@code a.x = 1 OR a.x = 3}, which a scan can test. */
+    static List<Expr> impliedFor(BitSet columns, List<Expr> conjuncts) {
+        List<Expr> implied = new ArrayList<>();
+        for (Expr conjunct : conjuncts) {
+            if (conjunct instanceof Expr.Call call && call.op() == Op.OR && !readsOnly(call, columns)) {
+                List<Expr> parts = Lists.map(
+                        call.args(),
+                        alternative -> Exprs.and(Lists.filter(
+                                Exprs.conjuncts(alternative),
+                                part -> readsOnly(part, columns) && !Terms.isFragile(part))));
+                if (!parts.contains(Expr.TRUE)) {
+                    implied.add(Exprs.or(parts));
+                }
+            }
+        }
+        return implied;
+    }
+
     /** Only a comparison will do: equal values may differ in other ways, as 0 and -0 do in print. */
     private static boolean isBound(Expr.Call call) {
         return ((call.op().isComparison() && Terms.isConstant(call.arg(1))) || isInConstants(call))

@@ -100,14 +100,20 @@ final class FromCalcite {
     }
 
     private static Plan join(JoinRelType type, Plan left, Plan right, Expr condition) {
-        int leftWidth = left.types().size();
-        int width = leftWidth + right.types().size();
         if (type == JoinRelType.RIGHT) {
             // A filter has made a full join one-sided.
-            int rightWidth = width - leftWidth;
+            int rightWidth = right.types().size();
+            int width = left.types().size() + rightWidth;
             Plan swapped = join(JoinRelType.LEFT, right, left, Exprs.remap(condition, i -> (i + rightWidth) % width));
             return Trimmer.pick(swapped, Lists.map(Trimmer.first(width), i -> (i + rightWidth) % width));
         }
+        Kind kind = Kind.valueOf(type.name());
+        return Alternatives.split(kind, left, right, condition, FromCalcite::hashJoin)
+                .orElseGet(() -> hashJoin(kind, left, right, condition));
+    }
+
+    private static Plan hashJoin(Kind kind, Plan left, Plan right, Expr condition) {
+        int leftWidth = left.types().size();
         Side leftSide = new Side(left, 0);
         Side rightSide = new Side(right, leftWidth);
         List<Plan.Join.Key> keys = new ArrayList<>();
@@ -122,14 +128,12 @@ final class FromCalcite {
         }
         int added = leftSide.values.size() - leftWidth;
         IntUnaryOperator moved = column -> column < leftWidth ? column : column + added;
-        Plan join = new Plan.Join(
-                Kind.valueOf(type.name()),
-                leftSide.plan(),
-                rightSide.plan(),
-                keys,
-                Exprs.remap(Exprs.and(residual), moved));
-        return Trimmer.pick(
-                join, Lists.map(Trimmer.first(type.projectsRight() ? width : leftWidth), moved::applyAsInt));
+        Plan join =
+                new Plan.Join(kind, leftSide.plan(), rightSide.plan(), keys, Exprs.remap(Exprs.and(residual), moved));
+        int width = kind == Kind.SEMI || kind == Kind.ANTI
+                ? leftWidth
+                : leftWidth + right.types().size();
+        return Trimmer.pick(join, Lists.map(Trimmer.first(width), moved::applyAsInt));
     }
 
     /** An input of a join, with a column added for each key that must be computed. */

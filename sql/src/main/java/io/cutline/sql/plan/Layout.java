@@ -1,6 +1,5 @@
 package io.cutline.sql.plan;
 
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.SortKey;
 import io.cutline.sql.algebra.Lists;
@@ -36,11 +35,5 @@ final class Layout {
 
     static List<SortKey> move(List<SortKey> keys, IntUnaryOperator to) {
         return Lists.map(keys, key -> new SortKey(to.applyAsInt(key.column()), key.descending(), key.nullsFirst()));
-    }
-
-    static AggregateCall move(AggregateCall call, IntUnaryOperator to) {
-        int filter = call.filter() < 0 ? -1 : to.applyAsInt(call.filter());
-        return new AggregateCall(
-                call.kind(), call.type(), Lists.map(call.args(), to::applyAsInt), call.distinct(), filter);
     }
 }

@@ -31,6 +31,8 @@ public final class Planner {
             .toList();
 
     private final Sharing sharing;
+    private final List<Plan> subqueries = new ArrayList<>();
+    private final IdentityHashMap<Node, Integer> subqueryNumbers = new IdentityHashMap<>();
     private final List<Plan> shared = new ArrayList<>();
     private final IdentityHashMap<Node, Plan> references = new IdentityHashMap<>();
 
@@ -42,7 +44,18 @@ public final class Planner {
     public static Plan plan(Node query) {
         Planner planner = new Planner(query);
         Plan body = planner.planTree(query);
-        return planner.shared.isEmpty() ? body : new Plan.With(planner.shared, body);
+        return planner.subqueries.isEmpty() && planner.shared.isEmpty()
+                ? body
+                : new Plan.With(planner.subqueries, planner.shared, body);
+    }
+
+    private int subqueryNumber(Node node) {
+        if (!subqueryNumbers.containsKey(node)) {
+            Plan plan = planTree(node);
+            subqueryNumbers.put(node, subqueries.size());
+            subqueries.add(plan);
+        }
+        return subqueryNumbers.get(node);
     }
 
     private Plan reference(Node node) {
@@ -59,7 +72,9 @@ public final class Planner {
                 .addMatchOrder(HepMatchOrder.DEPTH_FIRST)
                 .addRuleCollection(RULES)
                 .build());
-        rules.setRoot(new ToCalcite(RelOptCluster.create(rules, Scalars.BUILDER), sharing, this::reference).root(tree));
+        rules.setRoot(new ToCalcite(
+                        RelOptCluster.create(rules, Scalars.BUILDER), sharing, this::reference, this::subqueryNumber)
+                .root(tree));
         return Trimmer.trim(FromCalcite.convert(rules.findBestExp()));
     }
 

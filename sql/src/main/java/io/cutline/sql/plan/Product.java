@@ -10,12 +10,21 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A nest of inner joins and filters, flattened: the rows of the product of some inputs that meet some conditions. */
-record Product(List<Node> inputs, List<Expr> conditions) {
+/**
+ * A nest of inner joins and filters, flattened: the rows of the product of some inputs that meet some conditions.
+ *
+ * @param constants further inputs, each of which is one row that can be found beforehand
+ */
+record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
     static Product of(Node node, Sharing sharing) {
-        Product product = new Product(new ArrayList<>(), new ArrayList<>());
+        Product product = new Product(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         product.gather(node, sharing);
         product.conditions.addAll(Conditions.implied(product.conditions));
+        if (product.inputs.size() > 1) {
+            List<Expr> given = List.copyOf(product.conditions);
+            product.inputs.forEach(
+                    input -> product.conditions.addAll(Conditions.impliedFor(Terms.variables(input.columns()), given)));
+        }
         return product;
     }
 
@@ -26,6 +35,8 @@ record Product(List<Node> inputs, List<Expr> conditions) {
                     input instanceof Node.Filter || (input instanceof Node.Join join && join.kind() == Kind.INNER);
             if (nests && !sharing.isShared(input)) {
                 gather(input, sharing);
+            } else if (!inputs.isEmpty() && sharing.isConstant(input)) {
+                constants.add(input);
             } else {
                 inputs.add(input);
             }

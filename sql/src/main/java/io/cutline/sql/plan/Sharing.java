@@ -27,6 +27,15 @@ final class Sharing {
         return uses.get(node) > 1 && !mayBeCopied(node);
     }
 
+    /** Whether it can run by itself, before the rest: it gives one row, and reads nothing that the rest must agree with. */
+    boolean isConstant(Node node) {
+        return node instanceof Node.Aggregate total && total.groupBy().isEmpty() && !readsShared(node);
+    }
+
+    private boolean readsShared(Node node) {
+        return isShared(node) || node.inputs().stream().anyMatch(this::readsShared);
+    }
+
     private void countParents(Node node) {
         if (parents.merge(node, 1, Integer::sum) == 1) {
             node.inputs().forEach(this::countParents);

@@ -8,9 +8,11 @@ import io.cutline.join.plan.Plan;
 import io.cutline.join.plan.Plan.Join.Kind;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.algebra.Node;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.rel.RelCollations;
@@ -38,12 +40,21 @@ final class ToCalcite {
     private final Scalars scalars = new Scalars();
     private final Sharing sharing;
     private final Function<Node, Plan> reference;
+    private final ToIntFunction<Node> subqueryNumber;
 
-    /** @param reference gives what stands for a shared subtree */
-    ToCalcite(RelOptCluster cluster, Sharing sharing, Function<Node, Plan> reference) {
+    /**
+     * @param reference gives what stands for a shared subtree
+     * @param subqueryNumber numbers a constant subtree
+     */
+    ToCalcite(
+            RelOptCluster cluster,
+            Sharing sharing,
+            Function<Node, Plan> reference,
+            ToIntFunction<Node> subqueryNumber) {
         this.cluster = cluster;
         this.sharing = sharing;
         this.reference = reference;
+        this.subqueryNumber = subqueryNumber;
     }
 
     private Converted convert(Node node) {
@@ -99,14 +110,29 @@ final class ToCalcite {
     }
 
     private Converted product(Product product) {
-        Converted rows = product.inJoinOrder().stream()
+        Converted joined = product.inJoinOrder().stream()
                 .map(this::convert)
                 .reduce((left, right) -> join(Kind.INNER, left, right, Expr.TRUE))
                 .orElseThrow();
+        Converted rows = product.constants().isEmpty() ? joined : withConstants(joined, product.constants());
         RexNode condition = scalars.condition(Exprs.and(product.conditions()), rows.layout());
         return condition.isAlwaysTrue()
                 ? rows
                 : new Converted(LogicalFilter.create(rows.rel(), condition), rows.layout());
+    }
+
+    /** As constants, the results of subqueries sink into the scans with the conditions that read them. */
+    private Converted withConstants(Converted rows, List<Node> subqueries) {
+        List<Ref> columns = new ArrayList<>(rows.layout().columns());
+        List<Expr> values = new ArrayList<>(columns);
+        for (Node subquery : subqueries) {
+            int number = subqueryNumber.applyAsInt(subquery);
+            for (int i = 0; i < subquery.columns().size(); i++) {
+                columns.add(subquery.columns().get(i));
+                values.add(new Expr.Subresult(number, i, columns.getLast().type()));
+            }
+        }
+        return project(rows, values, columns);
     }
 
     private Converted join(Kind kind, Converted left, Converted right, Expr condition) {
@@ -131,7 +157,7 @@ final class ToCalcite {
         List<org.apache.calcite.rel.core.AggregateCall> calls = Lists.map(
                 aggregate.calls(),
                 call -> org.apache.calcite.rel.core.AggregateCall.create(
-                        new Rels.Measure(Layout.move(call, input.layout()::position)),
+                        new Rels.Measure(call.moved(input.layout()::position)),
                         false,
                         false,
                         false,

@@ -145,14 +145,13 @@ final class Trimmer {
         List<AggregateCall> calls =
                 Lists.map(results, column -> aggregate.calls().get(column - groups));
         List<Integer> read = new ArrayList<>(aggregate.groupBy());
-        calls.forEach(call ->
-                read.addAll(call.filter() < 0 ? call.args() : Lists.concat(call.args(), List.of(call.filter()))));
+        calls.forEach(call -> read.addAll(call.columns()));
         Trimmed input = trim(aggregate.input(), read);
         return new Trimmed(
                 new Plan.Aggregate(
                         input.plan(),
                         Lists.map(aggregate.groupBy(), input::at),
-                        Lists.map(calls, call -> Layout.move(call, input::at))),
+                        Lists.map(calls, call -> call.moved(input::at))),
                 Lists.concat(first(groups), results));
     }
 

@@ -53,8 +53,12 @@ final class PlanText {
                         in -> "GroupLimit " + Lists.map(limit.groupBy(), in::get) + " by "
                                 + order(limit.keys(), limit.offset(), limit.limit(), in));
             case Plan.With with -> {
+                with.subqueries().forEach(each -> print(each, indent + "  "));
                 with.shared().forEach(each -> sharedColumns.add(input.apply(each)));
-                yield new Line("With " + with.shared().size() + " shared", input.apply(with.body()));
+                yield new Line(
+                        "With " + with.subqueries().size() + " subqueries, "
+                                + with.shared().size() + " shared",
+                        input.apply(with.body()));
             }
             case Plan.Shared shared -> new Line("Shared " + shared.id(), sharedColumns.get(shared.id()));
             case Plan.UnionAll union ->

@@ -15,9 +15,10 @@ import java.util.List;
 public interface Accumulator {
     /** @param inputTypes the types of the columns that the call's positions refer to */
     static Accumulator of(AggregateCall call, List<Type> inputTypes) {
+        // A state is a count, and then what is kept of the values, which is stored as they are.
         Type type =
-                call.args().isEmpty() ? Type.BIGINT : inputTypes.get(call.args().getFirst());
-        return switch (call.kind()) {
+                call.args().isEmpty() ? Type.BIGINT : inputTypes.get(call.args().getLast());
+        Accumulator plain = switch (call.kind()) {
             case COUNT -> new Count(call);
             case SUM, AVG ->
                 switch (type.storage()) {
@@ -29,6 +30,7 @@ public interface Accumulator {
                 type.storage() == Type.Storage.LONG ? new LongExtreme(call) : new BoxedExtreme(call);
             case ANY_VALUE -> new AnyValue(call);
         };
+        return call.merges() ? new Merging(plain, call.args()) : plain;
     }
 
     /** Adds each row that the call's filter admits to the group {@code groups[row]}. A group of -1 skips its row. */

@@ -26,7 +26,7 @@ final class Compiler {
         return switch (expr) {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
-            case Expr.Param param -> throw new IllegalArgumentException("unbound " + param);
+            case Expr.Param _, Expr.Subresult _ -> throw new IllegalArgumentException("unbound " + expr);
             case Expr.Call call -> compileCall(call);
         };
     }

@@ -8,6 +8,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Simplifies an expression to one that gives the same value on every row where it gave one before.
@@ -38,13 +39,37 @@ public final class Folding {
         }
         return switch (call.op()) {
             case AND -> call.args().contains(Expr.FALSE) ? Expr.FALSE : Exprs.and(call.args());
-            case OR -> call.args().contains(Expr.TRUE) ? Expr.TRUE : Exprs.or(call.args());
+            case OR ->
+                call.args().contains(Expr.TRUE)
+                        ? Expr.TRUE
+                        : asList(call.args()).orElseGet(() -> Exprs.or(call.args()));
             case NOT -> negate(call.arg(0));
             case CASE -> foldCase(call);
             case EQ, NE, LT, LE, GT, GE -> Narrowing.comparison(call);
             case IN -> isNull(call.arg(0)) ? new Expr.Literal(Type.BOOLEAN, null) : Narrowing.inList(call);
             default -> call;
         };
+    }
+
+    /** Turns {@code x = 1 OR x IN (2, 3)} into one list, which a shard can look up. */
+    private static Optional<Expr> asList(List<Expr> alternatives) {
+        List<Expr> args = new ArrayList<>();
+        for (Expr alternative : alternatives) {
+            if (!(alternative instanceof Expr.Call(Op op, Type _, List<Expr> compared))
+                    || (op != Op.EQ && op != Op.IN)) {
+                return Optional.empty();
+            }
+            if (args.isEmpty()) {
+                args.add(compared.getFirst());
+            }
+            List<Expr> values = compared.subList(1, compared.size());
+            if (!compared.getFirst().equals(args.getFirst())
+                    || !values.stream().allMatch(Expr.Literal.class::isInstance)) {
+                return Optional.empty();
+            }
+            args.addAll(values);
+        }
+        return Optional.of(new Expr.Call(Op.IN, Type.BOOLEAN, args));
     }
 
     private static Expr evaluate(Expr.Call call) {

@@ -32,6 +32,10 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body) implem
             case NOT_DISTINCT -> RowFunction::notDistinct;
             case NULLIF -> a -> notDistinct(a) ? null : a.get(0);
             case ONLY_ROW -> RowFunction::onlyRow;
+            case RAISE ->
+                a -> {
+                    throw ErrorCode.valueOf(a.text(0)).error(a.text(1));
+                };
             case GREATEST -> a -> extreme(a, 1);
             case LEAST -> a -> extreme(a, -1);
             default ->

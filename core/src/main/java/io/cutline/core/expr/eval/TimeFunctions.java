@@ -11,6 +11,7 @@ import io.cutline.core.expr.value.TimeFields;
 import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Unit;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The functions and operators on dates, timestamps and intervals. */
@@ -20,10 +21,16 @@ final class TimeFunctions {
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
             case DATE_TRUNC ->
-                call.type() == Type.INTERVAL
-                        ? a -> Times.truncate(Unit.named(a.text(0)), a.interval(1))
-                        : a -> Times.truncate(Unit.named(a.text(0)), a.whole(1));
-            case EXTRACT -> extract(call.arg(1).type(), call.type());
+                withUnit(
+                        call,
+                        call.type() == Type.INTERVAL
+                                ? (unit, a) -> Times.truncate(unit, a.interval(1))
+                                : (unit, a) -> Times.truncate(unit, a.whole(1)));
+            case EXTRACT ->
+                withUnit(
+                        call,
+                        (unit, a) -> Casts.cast(
+                                TimeFields.extract(unit, call.arg(1).type(), a.get(1)), Type.NUMERIC, call.type()));
             case TO_TIMESTAMP -> a -> Times.fromEpochSeconds(a.real(0));
             case MAKE_DATE -> a -> Times.makeDate(a.whole(0), a.whole(1), a.whole(2));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE -> call.arg(0).type().isNumber() ? null : operator(call);
@@ -32,8 +39,12 @@ final class TimeFunctions {
         return Optional.ofNullable(body);
     }
 
-    private static Body extract(Type from, Type result) {
-        return a -> Casts.cast(TimeFields.extract(Unit.named(a.text(0)), from, a.get(1)), Type.NUMERIC, result);
+    /** The first argument names a unit, which is looked up only once if it is a literal. */
+    private static Body withUnit(Expr.Call call, BiFunction<Unit, Args, Object> body) {
+        Optional<Unit> constant = call.arg(0) instanceof Expr.Literal literal && literal.value() instanceof String name
+                ? Unit.find(name)
+                : Optional.empty();
+        return a -> body.apply(constant.isPresent() ? constant.get() : Unit.named(a.text(0)), a);
     }
 
     private static Body operator(Expr.Call call) {

@@ -14,8 +14,12 @@ public final class Like {
 
     private final boolean ignoreCase;
 
+    /** Some characters that every match holds in a row. Searching for them is much faster than matching. */
+    private final String clue;
+
     private Like(int[] tokens, boolean ignoreCase) {
         this.tokens = tokens;
+        this.clue = longestLiteral(tokens);
         this.ignoreCase = ignoreCase;
     }
 
@@ -35,6 +39,23 @@ public final class Like {
             };
         }
         return new Like(Arrays.copyOf(tokens, count), ignoreCase);
+    }
+
+    /** Empty for a pattern that may raise an error, which only matching can tell. */
+    private static String longestLiteral(int[] tokens) {
+        int bestStart = 0;
+        int bestLength = 0;
+        for (int start = 0, end = 0; end < tokens.length; end++) {
+            if (tokens[end] == DANGLING_ESCAPE) {
+                return "";
+            } else if (tokens[end] < 0) {
+                start = end + 1;
+            } else if (end + 1 - start > bestLength) {
+                bestStart = start;
+                bestLength = end + 1 - start;
+            }
+        }
+        return new String(tokens, bestStart, bestLength);
     }
 
     /** Rewrites a pattern that has another escape character, or none, to use the backslash. */
@@ -57,9 +78,28 @@ public final class Like {
         return result.toString();
     }
 
+    public boolean matches(String text) {
+        if (!ignoreCase) {
+            return text.contains(clue) && matchesExactly(text);
+        }
+        boolean possible = clue.isEmpty()
+                || hasClueFrom(clue.charAt(0), text)
+                || hasClueFrom(Character.toUpperCase(clue.charAt(0)), text);
+        return possible && matchesExactly(Strings.lower(text));
+    }
+
+    /** May err towards true, since Java ignores the case of more letters than the C collation does. */
+    private boolean hasClueFrom(char first, String text) {
+        for (int at = text.indexOf(first); at >= 0; at = text.indexOf(first, at + 1)) {
+            if (text.regionMatches(true, at, clue, 0, clue.length())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** On a mismatch, only the latest {@code %} need take one more character: earlier ones could gain nothing. */
-    public boolean matches(String value) {
-        String text = ignoreCase ? Strings.lower(value) : value;
+    private boolean matchesExactly(String text) {
         int token = 0;
         int position = 0;
         int afterRun = -1;

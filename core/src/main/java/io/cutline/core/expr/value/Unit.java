@@ -54,7 +54,7 @@ public enum Unit {
         this.names = names;
     }
 
-    static Optional<Unit> find(String name) {
+    public static Optional<Unit> find(String name) {
         return Optional.ofNullable(BY_NAME.get(name.toLowerCase(Locale.ROOT)));
     }
 
