@@ -26,6 +26,8 @@ final class KeyChoice {
 
     private static final int ALWAYS_WORTH_SENDING = 10_000;
 
+    private static final double NEARLY_ALL = 0.8;
+
     private final Flow.Scan scan;
     private final Engine.KeyTravel travel;
     private final ToDoubleFunction<ScanSpec> matches;
@@ -56,6 +58,7 @@ final class KeyChoice {
      * @param mostBytes of any one list
      */
     SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
+        shortestFirst().stream().skip(1).filter(key -> isIdle(key, cap)).forEach(offered::remove);
         Set<Integer> unsent = new HashSet<>();
         for (Fragment.KeyFilter key : offered.keySet()) {
             if (!unsent.contains(key.table()) && prefersFilter(key, joinedOnWorkers.contains(key.table()))) {
@@ -81,6 +84,13 @@ final class KeyChoice {
         return offered.keySet().stream()
                 .sorted(Comparator.comparingInt(key -> offered.get(key).size()))
                 .toList();
+    }
+
+    /** A second long list that nearly every row passes saves nothing, and keeps shards from reading by the first alone. */
+    private boolean isIdle(Fragment.KeyFilter key, int cap) {
+        return travel == Engine.KeyTravel.AUTO
+                && offered.get(key).size() > Math.max(cap, ALWAYS_WORTH_SENDING)
+                && rowsPassing(key) > NEARLY_ALL * matches.applyAsDouble(scan.spec());
     }
 
     private boolean prefersFilter(Fragment.KeyFilter key, boolean joinedOnWorkers) {

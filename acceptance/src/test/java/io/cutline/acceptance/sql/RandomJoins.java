@@ -211,6 +211,10 @@ final class RandomJoins {
         if (needsKey || rows > MAX_ROWS) {
             return join(left, source(0), depth);
         }
+        if (conditions.size() == 1 && !kind.equals(" FULL JOIN ") && pairs / 2 < MAX_ROWS && dice.percent(20)) {
+            conditions.set(0, "(" + conditions.getFirst() + " OR " + equality(right.columns(), left.columns()) + ")");
+            rows = pairs / 2;
+        }
         while (conditions.isEmpty() || dice.percent(25)) {
             conditions.add(terms.condition(
                     () -> dice.percent(50) ? terms.test(scope) : link(right.columns(), left.columns())));
@@ -224,6 +228,11 @@ final class RandomJoins {
                 Math.max(rows, Math.max(left.rows(), right.rows())));
     }
 
+    private String equality(List<Term> inner, List<Term> outer) {
+        Term key = terms.value(inner);
+        return key + " = " + terms.valueLike(key.kind(), outer);
+    }
+
     private String link(List<Term> inner, List<Term> outer) {
         Term term = terms.value(inner);
         return terms.compare(term, terms.valueLike(term.kind(), outer).sql());
@@ -232,8 +241,8 @@ final class RandomJoins {
     private String where(List<Term> scope, List<Term> outer, int depth) {
         List<String> conditions = new ArrayList<>();
         if (!outer.isEmpty() && dice.percent(80)) {
-            Term key = terms.value(scope);
-            conditions.add(key + " = " + terms.valueLike(key.kind(), outer));
+            String key = equality(scope, outer);
+            conditions.add(dice.percent(15) ? "(" + key + " OR " + equality(scope, outer) + ")" : key);
         }
         if (!outer.isEmpty() && dice.percent(30)) {
             conditions.add(terms.condition(() -> dice.percent(80) ? link(scope, outer) : terms.test(outer)));

@@ -49,6 +49,11 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, Tally> start
         return measures;
     }
 
+    /** A measure has one value, and the count of distinct rows needs several. */
+    static boolean supports(Plan.Aggregate aggregate) {
+        return aggregate.calls().stream().allMatch(call -> call.args().size() <= 1);
+    }
+
     /** Whether its rows cannot depend on the order of its input. */
     static boolean isRepeatable(Plan.Aggregate aggregate) {
         List<Type> types = aggregate.input().types();

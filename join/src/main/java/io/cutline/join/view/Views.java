@@ -16,7 +16,7 @@ record Views(Pass pass, Memory memory) {
         return switch (plan) {
             case Plan.Filter filter -> supports(filter.input());
             case Plan.Project project -> supports(project.input());
-            case Plan.Aggregate aggregate -> isRepeatable(aggregate.input());
+            case Plan.Aggregate aggregate -> Measure.supports(aggregate) && isRepeatable(aggregate.input());
             default -> isRepeatable(plan);
         };
     }
@@ -29,7 +29,8 @@ record Views(Pass pass, Memory memory) {
             case Plan.Project project -> isRepeatable(project.input());
             case Plan.Join join -> isRepeatable(join.left()) && isRepeatable(join.right());
             case Plan.UnionAll union -> union.inputs().stream().allMatch(Views::isRepeatable);
-            case Plan.Aggregate aggregate -> Measure.isRepeatable(aggregate) && isRepeatable(aggregate.input());
+            case Plan.Aggregate aggregate ->
+                Measure.supports(aggregate) && Measure.isRepeatable(aggregate) && isRepeatable(aggregate.input());
             default -> false;
         };
     }
