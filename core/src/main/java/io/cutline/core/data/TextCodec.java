@@ -9,6 +9,7 @@ import io.cutline.core.wire.WireOut;
  */
 final class TextCodec {
     private static final int MOST_REMEMBERED = 1024;
+    private static final int FETCHED_AT_ONCE = 128;
     private static final int NULL = 0;
     private static final int SPELLED_OUT = 1;
 
@@ -17,6 +18,9 @@ final class TextCodec {
     static void write(WireOut out, Object[] values) {
         int[] lastRows = new int[Integer.highestOneBit(Math.clamp(2L * values.length, 1, MOST_REMEMBERED))];
         for (int row = 0; row < values.length; row++) {
+            if (row % FETCHED_AT_ONCE == 0) {
+                out.makeRoom(length(values, row, Math.min(values.length, row + FETCHED_AT_ONCE)));
+            }
             if (values[row] instanceof String text) {
                 int hash = text.hashCode();
                 int slot = (hash ^ (hash >>> 16)) & (lastRows.length - 1);
@@ -31,6 +35,15 @@ final class TextCodec {
                 out.writeCount(NULL);
             }
         }
+    }
+
+    /** In characters. Asking fetches the strings from memory in a loop where those misses overlap. */
+    private static int length(Object[] values, int from, int to) {
+        long length = 0;
+        for (int row = from; row < to; row++) {
+            length += values[row] instanceof String text ? text.length() : 0;
+        }
+        return Math.toIntExact(length);
     }
 
     static Object[] read(WireIn in, int size) {

@@ -63,7 +63,8 @@ public final class WireOut {
         bytes[size++] = (byte) rest;
     }
 
-    private void makeRoom(int more) {
+    /** Writing does this by itself. */
+    public void makeRoom(int more) {
         if (bytes.length - size < more) {
             bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
         }

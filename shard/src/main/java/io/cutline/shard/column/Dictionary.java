@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.expr.value.Values;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -12,13 +13,15 @@ public final class Dictionary {
     /** The answer for a value that is absent, or for which there is no room. */
     public static final int NONE = -1;
 
+    /** So few that what one step of their look-up fetched is still in the CPU's cache for the next. */
+    private static final int AT_ONCE = 256;
+
     private static final int BYTES_PER_ENTRY = 64;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
     private static final int MAX_SHARE = 8;
 
     private final AtomicLong roomBytes;
     private volatile String[] values = new String[64];
-    /** Beside the values, so that passing over the wrong one does not fetch it from memory. */
     private volatile int[] hashes = new int[64];
 
     private volatile int[] table = new int[128];
@@ -46,22 +49,49 @@ public final class Dictionary {
 
     /**
      * Each value's code, or {@link #NONE}. Each step of a look-up misses the CPU's cache, so each is taken for
-     * all the values in a loop of its own, where the misses overlap.
+     * many values in a loop of its own, where the misses overlap.
      */
     public int[] findEach(Object[] wanted) {
-        int[] guesses = guess(wanted);
-        String[] known = values;
-        int[] lengths = new int[wanted.length];
-        for (int i = 0; i < wanted.length; i++) {
-            lengths[i] = guesses[i] == NONE ? NONE : known[guesses[i]].length();
+        int[] codes = new int[wanted.length];
+        int[] fetched = new int[AT_ONCE];
+        for (int from = 0; from < wanted.length; from += AT_ONCE) {
+            int to = Math.min(wanted.length, from + AT_ONCE);
+            guess(wanted, from, to, codes, fetched);
+            confirm(wanted, from, to, codes, fetched);
         }
-        for (int i = 0; i < wanted.length; i++) {
+        return codes;
+    }
+
+    /** For each value, some code with its fingerprint. {@link #NONE} only if the value is absent. */
+    private void guess(Object[] wanted, int from, int to, int[] codes, int[] firstEntries) {
+        int known = size;
+        int[] slots = table;
+        for (int i = from; i < to; i++) {
+            codes[i] = ((String) wanted[i]).hashCode();
+        }
+        for (int i = from; i < to; i++) {
+            firstEntries[i - from] = slots[Hashing.slot(codes[i], slots.length)];
+        }
+        for (int i = from; i < to; i++) {
+            codes[i] = firstEntries[i - from] == 0 ? NONE : probe(slots, known, codes[i], null);
+        }
+    }
+
+    private void confirm(Object[] wanted, int from, int to, int[] codes, int[] lengths) {
+        String[] known = values;
+        String[] guessed = new String[to - from];
+        for (int i = from; i < to; i++) {
+            guessed[i - from] = codes[i] == NONE ? "" : known[codes[i]];
+        }
+        for (int i = 0; i < guessed.length; i++) {
+            lengths[i] = guessed[i].length();
+        }
+        for (int i = from; i < to; i++) {
             String value = (String) wanted[i];
-            if (guesses[i] != NONE && !(lengths[i] == value.length() && value.equals(known[guesses[i]]))) {
-                guesses[i] = find(value);
+            if (codes[i] != NONE && !(lengths[i - from] == value.length() && value.equals(guessed[i - from]))) {
+                codes[i] = find(value);
             }
         }
-        return guesses;
     }
 
     /** Writes what {@link #intern} gives for each value, from {@code offset} on. False once there is no room for one. */
@@ -78,31 +108,6 @@ public final class Dictionary {
         return true;
     }
 
-    /** For each value, some code with its hash. {@link #NONE} only if the value is absent. */
-    private int[] guess(Object[] wanted) {
-        int known = size;
-        int[] slots = table;
-        int[] knownHashes = hashes;
-        int[] wantedHashes = new int[wanted.length];
-        for (int i = 0; i < wanted.length; i++) {
-            wantedHashes[i] = ((String) wanted[i]).hashCode();
-        }
-        int[] guesses = new int[wanted.length];
-        for (int i = 0; i < wanted.length; i++) {
-            guesses[i] = Math.min(slots[Hashing.slot(wantedHashes[i], slots.length)], known) - 1;
-        }
-        int[] foundHashes = new int[wanted.length];
-        for (int i = 0; i < wanted.length; i++) {
-            foundHashes[i] = knownHashes[Math.max(guesses[i], 0)];
-        }
-        for (int i = 0; i < wanted.length; i++) {
-            if (guesses[i] != NONE && foundHashes[i] != wantedHashes[i]) {
-                guesses[i] = probe(wantedHashes[i], null);
-            }
-        }
-        return guesses;
-    }
-
     /** The value's code, which is added if it is new and there is room. */
     public int intern(String value) {
         int code = find(value);
@@ -110,23 +115,33 @@ public final class Dictionary {
     }
 
     private int find(String value) {
-        return probe(value.hashCode(), value);
+        int known = size;
+        return probe(table, known, value.hashCode(), value);
     }
 
-    /** The first code with this hash and, unless it is null, this value. */
-    private int probe(int hash, String value) {
-        int known = size;
-        int[] slots = table;
-        int[] knownHashes = hashes;
-        for (int slot = Hashing.slot(hash, slots.length); ; slot = (slot + 1) & (slots.length - 1)) {
-            int code = slots[slot] - 1;
+    /** The first code with this hash's fingerprint and, unless it is null, this value. */
+    private int probe(int[] slots, int known, int hash, String value) {
+        int mask = slots.length - 1;
+        int fingerprint = fingerprint(hash, mask);
+        for (int slot = Hashing.slot(hash, slots.length); ; slot = (slot + 1) & mask) {
+            int entry = slots[slot];
+            int code = (entry & mask) - 1;
             if (code < 0 || code >= known) {
                 return NONE;
             }
-            if (knownHashes[code] == hash && (value == null || value.equals(values[code]))) {
+            if ((entry & ~mask) == fingerprint && (value == null || value.equals(values[code]))) {
                 return code;
             }
         }
+    }
+
+    /** It fills the bits of a slot that no code needs, so that passing over the wrong value seldom fetches it from memory. */
+    private static int fingerprint(int hash, int mask) {
+        return (int) Values.mix(hash) & ~mask;
+    }
+
+    private static void insert(int[] slots, int hash, int code) {
+        Hashing.insert(slots, hash, fingerprint(hash, slots.length - 1) | code);
     }
 
     private synchronized int add(String value) {
@@ -140,7 +155,7 @@ public final class Dictionary {
         }
         values[code] = value;
         hashes[code] = value.hashCode();
-        Hashing.insert(table, hashes[code], code);
+        insert(table, hashes[code], code);
         bytes += BYTES_PER_ENTRY + value.length();
         roomBytes.addAndGet(-(BYTES_PER_ENTRY + value.length()));
         size = code + 1;
@@ -152,7 +167,7 @@ public final class Dictionary {
         hashes = Arrays.copyOf(hashes, 2 * size);
         int[] larger = new int[4 * size];
         for (int code = 0; code < size; code++) {
-            Hashing.insert(larger, hashes[code], code);
+            insert(larger, hashes[code], code);
         }
         table = larger;
     }
