@@ -109,7 +109,7 @@ final class ShortlistCosts {
         }
         // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
         double share = Math.min(1, surviving / passing);
-        double rows = growth * ((double) wanted + SPARE_ROWS) * (3.25 - 2 * share) / share;
+        double rows = growth * ((double) wanted + SPARE_ROWS) * ((sifted ? 3.05 : 3.25) - 2 * share) / share;
         cost += PER_SHORTLISTED_ROW * (rows - (double) wanted) + (sifted ? PER_SIFTED_ROW * rows / passing : 0);
         boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
         return new Priced(

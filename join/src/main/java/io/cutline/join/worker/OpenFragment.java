@@ -120,6 +120,10 @@ final class OpenFragment {
                         .isPresent();
     }
 
+    long mostDocumentsByKey() {
+        return store.mostDocumentsByKey();
+    }
+
     boolean hasManyKeys() {
         return batchCount() > 1 || !(fragment.scan().sieves().isEmpty() || readsBestFirst());
     }

@@ -96,6 +96,9 @@ final class ScanTask {
         if (heavy) {
             return Slice.of(shards, cores.count());
         }
+        if (!fragment.fragment().keys().isEmpty()) {
+            return Slice.of(shards, 1, fragment.mostDocumentsByKey());
+        }
         return fragment.readsBestFirst() && !shards.isEmpty() ? List.of(new Slice(shards)) : Slice.of(shards, 1);
     }
 

@@ -24,12 +24,17 @@ record Slice(List<Readers.Position> shards) {
      * in halves and so on, so that the store sees the same sets of shards again and can keep projections of them.
      */
     static List<Slice> of(List<Readers.Position> positions, int leastSlices) {
+        return of(positions, leastSlices, MOST_DOCUMENTS);
+    }
+
+    /** @param mostOfOneGroup the documents beyond which a group is cut */
+    static List<Slice> of(List<Readers.Position> positions, int leastSlices, long mostOfOneGroup) {
         int mostShards = Math.ceilDiv(positions.size(), leastSlices);
         List<Slice> slices = new ArrayList<>();
         int from = 0;
         for (int to = 1; to <= positions.size(); to++) {
             if (to == positions.size() || !belongTogether(positions.get(from), positions.get(to))) {
-                new Slice(positions.subList(from, to)).addTo(slices, mostShards);
+                new Slice(positions.subList(from, to)).addTo(slices, mostShards, mostOfOneGroup);
                 from = to;
             }
         }
@@ -41,16 +46,16 @@ record Slice(List<Readers.Position> shards) {
                 && one.cursor().batch() == other.cursor().batch();
     }
 
-    private void addTo(List<Slice> slices, int mostShards) {
-        if (shards.size() > 1 && !fits(mostShards)) {
-            new Slice(shards.subList(0, shards.size() / 2)).addTo(slices, mostShards);
-            new Slice(shards.subList(shards.size() / 2, shards.size())).addTo(slices, mostShards);
+    private void addTo(List<Slice> slices, int mostShards, long mostOfOneGroup) {
+        if (shards.size() > 1 && !fits(mostShards, mostOfOneGroup)) {
+            new Slice(shards.subList(0, shards.size() / 2)).addTo(slices, mostShards, mostOfOneGroup);
+            new Slice(shards.subList(shards.size() / 2, shards.size())).addTo(slices, mostShards, mostOfOneGroup);
             return;
         }
         if (!slices.isEmpty() && slices.getLast().batch() == batch()) {
             Slice both = new Slice(new ArrayList<>(slices.getLast().shards()));
             both.shards().addAll(shards);
-            if (both.fits(mostShards)) {
+            if (both.fits(mostShards, MOST_DOCUMENTS)) {
                 slices.set(slices.size() - 1, both);
                 return;
             }
@@ -58,8 +63,8 @@ record Slice(List<Readers.Position> shards) {
         slices.add(this);
     }
 
-    private boolean fits(int mostShards) {
-        return shards.size() <= mostShards && documents() <= MOST_DOCUMENTS;
+    private boolean fits(int mostShards, long mostDocuments) {
+        return shards.size() <= mostShards && documents() <= mostDocuments;
     }
 
     private long documents() {

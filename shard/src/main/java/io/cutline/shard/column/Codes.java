@@ -3,6 +3,7 @@ package io.cutline.shard.column;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * One column of a run of rows. It is immutable, though it shares arrays with a builder that may go on past its size.
@@ -120,14 +121,15 @@ public final class Codes {
 
     /** How many rows have a code of at most {@code code}, in a column whose codes rise. */
     public int countThrough(long code) {
-        if (code >= max) {
-            return size;
-        }
+        return code >= max ? size : countThrough(this::get, code < min ? 0 : size, code);
+    }
+
+    public static int countThrough(IntToLongFunction rising, int size, long code) {
         int low = 0;
-        int high = code < min ? 0 : size;
+        int high = size;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (get(middle) <= code) {
+            if (rising.applyAsLong(middle) <= code) {
                 low = middle + 1;
             } else {
                 high = middle;
@@ -217,7 +219,7 @@ public final class Codes {
             return new Codes(this);
         }
 
-        long get(int row) {
+        public long get(int row) {
             return narrow != null ? base + narrow[row] : wide[row];
         }
 

@@ -67,6 +67,10 @@ public final class ColumnCache {
                 .toList();
     }
 
+    public long budgetBytes() {
+        return budgetBytes;
+    }
+
     public long shelvedBytes() {
         return shelf.bytes();
     }
@@ -76,9 +80,9 @@ public final class ColumnCache {
         return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
     }
 
-    /** Projections take only what is free, and at most half of the budget. Columns may then be evicted in their favour. */
+    /** Projections take only what is free, and at most two thirds of the budget. Columns then go to the shelf in their favour. */
     public long roomForProjections() {
-        return Math.min(budgetBytes - bytes(), budgetBytes / 2 - projectionBytes.get());
+        return Math.min(budgetBytes - bytes(), budgetBytes / 3 * 2 - projectionBytes.get());
     }
 
     public void chargeProjections(long moreBytes) {
@@ -106,9 +110,9 @@ public final class ColumnCache {
         }
     }
 
-    /** Makes room ahead of need, so that no scan has to. For the background. */
+    /** Makes room ahead of need, so that no scan has to, and a projection can be built. For the background. */
     public void tidy() {
-        trimFrom(budgetBytes - budgetBytes / 8);
+        trimFrom(budgetBytes - budgetBytes / 6);
     }
 
     void trim() {

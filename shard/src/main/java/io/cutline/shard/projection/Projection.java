@@ -16,7 +16,7 @@ import java.util.Set;
 /** Some columns of some shards, sorted by key at one moment and kept current from then on. Thread-safe. */
 final class Projection {
     /** A row's entry in {@link RowsBySeqNo} and in {@link Supersessions}. */
-    static final int TRACKING_BYTES_PER_ROW = 22;
+    static final int TRACKING_BYTES_PER_ROW = 12;
 
     /** It is worn once it has followed one write for this many sorted rows. */
     private static final int ROWS_PER_WRITE = 8;

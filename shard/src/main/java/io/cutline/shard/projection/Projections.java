@@ -26,9 +26,11 @@ public final class Projections {
 
     private static final int ROWS_PER_SCAN = 32_768;
 
-    /** Bounds the time and the passing memory of one build. Shards this big spend little of a scan on overhead. */
-    private static final int MOST_ROWS = 4_000_000;
+    /** One projection, and the passing memory of its build, may take only so much of the budget, and so much time. */
+    private static final int BUDGET_BYTES_PER_ROW = 300;
 
+    private static final int ROWS_ON_ANY_BUDGET = 3_400_000;
+    private static final int MOST_ROWS = 16_000_000;
     private static final int MOST_WISHES = 1024;
     private static final int BYTES_PER_VALUE = 5;
     private static final int TICKS_UNTIL_IDLE = 600;
@@ -63,6 +65,11 @@ public final class Projections {
             wish = wishes.computeIfAbsent(subject, Wish::new);
         }
         return wish == null ? List.of() : wish.read(selection, fields);
+    }
+
+    /** Of one projection. */
+    public long mostRows() {
+        return Math.clamp(cache.budgetBytes() / BUDGET_BYTES_PER_ROW, ROWS_ON_ANY_BUDGET, MOST_ROWS);
     }
 
     public long scansServed() {
@@ -153,7 +160,7 @@ public final class Projections {
             long rows = subject.bundle().rows();
             long bytes = current.map(Projection::bytes)
                     .orElse(rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size()));
-            return rows <= MOST_ROWS
+            return rows <= mostRows()
                     && bytes <= cache.roomForProjections()
                     && scansSinceBuild.get() >= LEAST_SCANS + rows / ROWS_PER_SCAN
                     && cache.tick() >= nextBuildTick;

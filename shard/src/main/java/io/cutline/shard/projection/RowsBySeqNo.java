@@ -1,30 +1,28 @@
 package io.cutline.shard.projection;
 
-import java.util.Arrays;
+import io.cutline.shard.column.Codes;
 import org.apache.lucene.util.ArrayUtil;
 
 /** Where one shard's rows are in a projection, so that a write can mark the row that it supersedes. For one thread at a time. */
 final class RowsBySeqNo {
-    private long[] seqNos;
+    private final Codes.Builder seqNos;
     private int[] rows;
-    private int size;
 
     RowsBySeqNo(int expectedRows) {
-        seqNos = new long[expectedRows + expectedRows / 8];
-        rows = new int[seqNos.length];
+        rows = new int[expectedRows + expectedRows / 8];
+        seqNos = new Codes.Builder(rows.length, null);
     }
 
     /** Numbers must rise. */
     void add(long seqNo, int row) {
-        seqNos = ArrayUtil.grow(seqNos, size + 1);
-        rows = ArrayUtil.grow(rows, size + 1);
-        seqNos[size] = seqNo;
-        rows[size++] = row;
+        rows = ArrayUtil.grow(rows, seqNos.size() + 1);
+        rows[seqNos.size()] = row;
+        seqNos.add(seqNo);
     }
 
     /** -1 if the row was left out. */
     int find(long seqNo) {
-        int at = Arrays.binarySearch(seqNos, 0, size, seqNo);
-        return at < 0 ? -1 : rows[at];
+        int at = Codes.countThrough(seqNos::get, seqNos.size(), seqNo) - 1;
+        return at >= 0 && seqNos.get(at) == seqNo ? rows[at] : -1;
     }
 }

@@ -95,6 +95,12 @@ public final class LuceneShardStore implements ShardStore {
         return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
     }
 
+    /** It leaves a projection room to grow. */
+    @Override
+    public long mostDocumentsByKey() {
+        return projections.mostRows() / 4 * 3;
+    }
+
     @Override
     public void close() {
         shards.forEach(LuceneShard::close);
