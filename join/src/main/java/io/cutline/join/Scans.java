@@ -98,7 +98,10 @@ final class Scans implements Planner.Counts {
         }
         double scale = (double) index.settings().shards() / sample.shards();
         // Finding nothing in the sample shows only that there is little in the rest.
-        return new Estimate(sample.matches() * scale + (scale - 1) / 2, sample.documents() * scale);
+        return new Estimate(
+                sample.matches() * scale + (scale - 1) / 2,
+                sample.documents() * scale,
+                index.settings().shards());
     }
 
     @Override

@@ -14,6 +14,9 @@ final class ShortlistCosts {
     private static final double PER_TABLE_ROW = 1500;
 
     private static final double PER_SHORTLISTED_ROW = 3000;
+    /** A shortlist looks into every segment and tail, where a short list of keys reads a few projections. */
+    private static final double PER_SHARD = 6000;
+
     private static final double PER_SKETCH = 700_000;
     private static final double PER_SKETCHED_KEY = 100;
     private static final double PER_SIFTED_ROW = 30;
@@ -31,6 +34,7 @@ final class ShortlistCosts {
     private final long wanted;
     private final List<Keys> keys = new ArrayList<>();
     private final double sortedRows;
+    private final int shards;
     /** The share of the sorted scan's rows that survive the joins. */
     private final double surviving;
 
@@ -40,6 +44,7 @@ final class ShortlistCosts {
     ShortlistCosts(Plan input, Lineage lineage, long wanted, Estimates estimates) {
         this.wanted = wanted;
         Estimate sorted = estimates.of(lineage.scan(), List.of());
+        shards = sorted.shards();
         sortedRows = Math.max(1, sorted.rows());
         surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
         for (Lineage.Partner partner : lineage.partners()) {
@@ -102,7 +107,7 @@ final class ShortlistCosts {
 
     private Priced price(boolean sifted, int growth) {
         double passing = 1;
-        double cost = 0;
+        double cost = PER_SHARD * shards;
         for (Keys some : sifted ? keys : List.<Keys>of()) {
             passing *= some.rows() / some.possible();
             cost += PER_SKETCH + PER_SKETCHED_KEY * some.rows();
