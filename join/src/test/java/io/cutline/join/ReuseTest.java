@@ -159,14 +159,15 @@ class ReuseTest {
     }
 
     @Test
-    void aCutThatIsOlderThanTheAnswerIsReadAfresh() throws IOException {
+    void anAnswerIsPatchedBackToAnOlderCut() throws IOException {
         start();
         Cut old = cluster.cut();
         put("suppliers", 90, "s90", 1);
         keep(COUNT);
         Ran ran = run(cluster.repeat(ASKER, COUNT, List.of(), old));
         assertThat(ran.rows()).containsExactly(List.of(1000L));
-        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.UNCHANGED);
+        assertThat(ran.stats().reuse()).isEqualTo(Reuse.PATCHED);
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.PATCHED);
     }
 
     @Test

@@ -106,20 +106,22 @@ final class Entry {
 
     private Repeat.Reply patch(Repeat repeat, Map<Fragment.Target, Numbers> numbers, CompletableFuture<?> wanted) {
         Kept old = kept;
-        if (!numbers.keySet().stream()
-                .allMatch(index -> numbers.get(index).contains(old.numbers().get(index)))) {
-            return new Repeat.Declined("the answer that is kept is newer than this query's cut");
-        }
-        long writes = Numbers.writes(repeat.query())
+        long ahead = Numbers.writes(repeat.query())
                 - old.numbers().values().stream().mapToLong(Numbers::writes).sum();
+        long writes = Math.abs(ahead);
+        if (ahead < 0 && isDearer(writes, repeat, 0.5)) {
+            return new Repeat.Declined("the answer that is kept is too far ahead of this query's cut");
+        }
         if (isDearer(writes, repeat, 2)) {
             drop();
             return new Repeat.Declined("too much has been written since it last ran");
         }
+        boolean same = numbers.keySet().stream()
+                .allMatch(index -> numbers.get(index).isSame(old.numbers().get(index)));
         long run = repeat.last().cost();
         long most = owner.settings.eager() ? Long.MAX_VALUE : (CREDIT_IN_RUNS + 1) * run + credit;
         try (Work work = new Work(owner, repeat.query(), old.numbers(), most, wanted)) {
-            if (writes > 0 && !PlantedBug.REUSE_UNPATCHED.isPlanted()) {
+            if (!same && !PlantedBug.REUSE_UNPATCHED.isPlanted()) {
                 old.answer().advance(work);
             }
             kept = new Kept(old.answer(), old.memory(), repeat.query().cut().id(), numbers);
@@ -127,8 +129,8 @@ final class Entry {
             restNanos = credit == CREDIT_IN_RUNS * run ? 0 : restNanos;
             return answered(
                     work,
-                    writes > 0 ? Execution.Reuse.PATCHED : Execution.Reuse.UNCHANGED,
-                    "Since cut " + old.cutId() + ": writes=" + writes + ", " + work.summary());
+                    same ? Execution.Reuse.UNCHANGED : Execution.Reuse.PATCHED,
+                    "From cut " + old.cutId() + ": writes=" + writes + ", " + work.summary());
         }
     }
 

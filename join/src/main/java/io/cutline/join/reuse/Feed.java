@@ -2,16 +2,19 @@ package io.cutline.join.reuse;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.join.view.Changes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -20,7 +23,8 @@ import java.util.stream.Stream;
  * The recent changes to one index, fetched once for all the answers on this node. Thread-safe.
  *
  * <p>It is a set of stretches, each from one cut to another. Any chain of them between two cuts adds up to the same, so a gap or an
- * overlap costs only another fetch.
+ * overlap costs only another fetch. Stretches are fetched side by side, or it would fall behind for good whenever a fetch took
+ * longer than the time between cuts.
  */
 final class Feed {
     /** A column is fetched, and a query counts as sharing the cost, until it has not been asked for in this long. */
@@ -31,9 +35,24 @@ final class Feed {
         List<Batch> fetch(Numbers from, Numbers to, List<Column> columns);
     }
 
-    private record Stretch(Numbers from, Numbers to, List<Column> columns, List<Changes> pieces, long bytes) {
+    private static final class Stretch {
+        final Numbers from;
+        final Numbers to;
+        final List<Column> columns;
+        final CompletableFuture<Changes> changes = new CompletableFuture<>();
+        long bytes;
+
+        Stretch(Numbers from, Numbers to, List<Column> columns) {
+            this.from = from;
+            this.to = to;
+            this.columns = columns;
+        }
+
         boolean serves(Numbers start, Numbers limit, List<Column> needed) {
-            return from.isSame(start) && limit.contains(to) && columns.containsAll(needed);
+            return from.isSame(start)
+                    && limit.contains(to)
+                    && columns.containsAll(needed)
+                    && !changes.isCompletedExceptionally();
         }
     }
 
@@ -41,10 +60,10 @@ final class Feed {
     private final BooleanSupplier hasRoom;
 
     /** By the writes before each. */
-    private final ConcurrentSkipListMap<Long, Stretch> stretches = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, Stretch> stretches = new TreeMap<>();
 
-    private final Map<Column, Long> wantedNanos = new ConcurrentHashMap<>();
-    private final Map<Entry, Long> askedNanos = new ConcurrentHashMap<>();
+    private final Map<Column, Long> wantedNanos = new HashMap<>();
+    private final Map<Entry, Long> askedNanos = new HashMap<>();
     private final AtomicLong bytes = new AtomicLong();
 
     Feed(Scheduler clock, BooleanSupplier hasRoom) {
@@ -52,11 +71,11 @@ final class Feed {
         this.hasRoom = hasRoom;
     }
 
-    void noteAsker(Entry entry) {
+    synchronized void noteAsker(Entry entry) {
         askedNanos.put(entry, clock.nanoTime());
     }
 
-    int askers() {
+    synchronized int askers() {
         return askedNanos.size();
     }
 
@@ -64,49 +83,74 @@ final class Feed {
         return bytes.get();
     }
 
-    /** @param to contains {@code from} */
+    /** The changes that lead from one cut to the other, which may be the earlier. */
     List<Changes> between(Numbers from, Numbers to, List<Column> columns, Source source) {
-        columns.forEach(column -> wantedNanos.put(column, clock.nanoTime()));
-        List<Changes> pieces = new ArrayList<>();
-        for (Numbers at = from; !at.isSame(to); ) {
-            Stretch stretch = stretches.get(at.writes());
-            if (stretch == null || !stretch.serves(at, to, columns)) {
-                stretch = fetch(at, to, columns, source);
-            }
-            List<Integer> positions =
-                    columns.stream().map(stretch.columns()::indexOf).toList();
-            stretch.pieces().forEach(piece -> pieces.add(piece.columns(positions)));
-            at = stretch.to();
+        if (to.contains(from)) {
+            return forwards(from, to, columns, source);
         }
-        return pieces;
+        if (!from.contains(to)) {
+            throw new IllegalArgumentException("neither cut contains the other");
+        }
+        return forwards(to, from, columns, source).stream().map(Changes::undone).toList();
     }
 
-    /** One at a time, since those who wait mostly want the same. It stops where a known stretch begins. */
-    private synchronized Stretch fetch(Numbers from, Numbers limit, List<Column> needed, Source source) {
-        Stretch known = stretches.get(from.writes());
-        if (known != null && known.serves(from, limit, needed)) {
-            return known;
+    private List<Changes> forwards(Numbers from, Numbers to, List<Column> columns, Source source) {
+        List<Stretch> missing = new ArrayList<>();
+        List<Stretch> chain = chain(from, to, columns, missing);
+        missing.forEach(stretch -> fetch(stretch, source));
+        return chain.stream()
+                .map(stretch -> stretch.changes
+                        .join()
+                        .columns(columns.stream().map(stretch.columns::indexOf).toList()))
+                .toList();
+    }
+
+    /** Others will wait for the stretches that this adds to {@code missing}, so the caller must fetch them. */
+    private synchronized List<Stretch> chain(Numbers from, Numbers to, List<Column> columns, List<Stretch> missing) {
+        columns.forEach(column -> wantedNanos.put(column, clock.nanoTime()));
+        List<Stretch> chain = new ArrayList<>();
+        for (Numbers at = from; !at.isSame(to); at = chain.getLast().to) {
+            Stretch known = stretches.get(at.writes());
+            if (known == null || !known.serves(at, to, columns)) {
+                missing.add(begin(at, to));
+            }
+            chain.add(stretches.get(at.writes()));
         }
+        return chain;
+    }
+
+    /** It ends where the next known stretch begins, if that is not too far. */
+    private Stretch begin(Numbers from, Numbers limit) {
         Numbers to = Optional.ofNullable(stretches.higherEntry(from.writes()))
-                .map(next -> next.getValue().from())
+                .map(next -> next.getValue().from)
                 .filter(next -> next.contains(from) && limit.contains(next))
                 .orElse(limit);
-        List<Column> columns = Stream.concat(needed.stream(), wantedNanos.keySet().stream())
-                .distinct()
-                .toList();
-        List<Batch> rows = source.fetch(from, to, columns);
-        Stretch stretch = new Stretch(
-                from,
-                to,
-                columns,
-                rows.stream().map(Changes::ofWeighted).toList(),
-                16L * to.seqNos().length
-                        + rows.stream().mapToLong(Batch::sizeInBytes).sum());
-        bytes.addAndGet(stretch.bytes());
+        Stretch stretch = new Stretch(from, to, List.copyOf(wantedNanos.keySet()));
         drop(from.writes());
         stretches.put(from.writes(), stretch);
-        stretches.keySet().stream().takeWhile(_ -> !hasRoom.getAsBoolean()).forEach(this::drop);
         return stretch;
+    }
+
+    private void fetch(Stretch stretch, Source source) {
+        try {
+            List<Type> types = Stream.concat(stretch.columns.stream().map(Column::type), Stream.of(Type.BIGINT))
+                    .toList();
+            Batch rows = Batch.concat(types, source.fetch(stretch.from, stretch.to, stretch.columns));
+            charge(stretch, 16L * stretch.to.seqNos().length + rows.sizeInBytes());
+            stretch.changes.complete(Changes.ofWeighted(rows));
+        } catch (RuntimeException | Error e) {
+            stretch.changes.completeExceptionally(e);
+        }
+    }
+
+    private synchronized void charge(Stretch stretch, long size) {
+        if (stretch.equals(stretches.get(stretch.from.writes()))) {
+            stretch.bytes = size;
+            bytes.addAndGet(size);
+        }
+        while (!stretches.isEmpty() && !hasRoom.getAsBoolean()) {
+            drop(stretches.firstKey());
+        }
     }
 
     /**
@@ -114,19 +158,19 @@ final class Feed {
      *
      * @return the oldest numbers from which one of them would have to fetch, if there are any
      */
-    Optional<Numbers> trimFor(List<Numbers> followers) {
+    synchronized Optional<Numbers> trimFor(List<Numbers> followers) {
         long now = clock.nanoTime();
         wantedNanos.values().removeIf(nanos -> now - nanos > WANTED_NANOS);
         askedNanos.values().removeIf(nanos -> now - nanos > WANTED_NANOS);
         long oldest = followers.stream().mapToLong(Numbers::writes).min().orElse(Long.MAX_VALUE);
-        stretches.headMap(oldest).keySet().forEach(this::drop);
-        return Stream.concat(followers.stream(), stretches.values().stream().map(Stretch::to))
+        List.copyOf(stretches.headMap(oldest).keySet()).forEach(this::drop);
+        return Stream.concat(followers.stream(), stretches.values().stream().map(stretch -> stretch.to))
                 .filter(numbers -> !stretches.containsKey(numbers.writes()))
                 .min(Comparator.comparingLong(Numbers::writes));
     }
 
     private void drop(long writesBefore) {
         Stretch dropped = stretches.remove(writesBefore);
-        bytes.addAndGet(dropped == null ? 0 : -dropped.bytes());
+        bytes.addAndGet(dropped == null ? 0 : -dropped.bytes);
     }
 }

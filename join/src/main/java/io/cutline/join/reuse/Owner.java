@@ -30,7 +30,7 @@ import java.util.concurrent.TimeUnit;
 /** The answers that this node keeps, and the feeds that they follow. Thread-safe. */
 final class Owner implements AutoCloseable {
     private static final int MOST_ENTRIES = 4096;
-    private static final int MOST_THREADS = 128;
+    private static final int MOST_THREADS = 512;
 
     /** Long enough for a dashboard that refreshes every minute. Shards keep their old rows for as long. */
     private static final Duration KEPT_UNUSED = Duration.ofSeconds(90);
@@ -74,6 +74,7 @@ final class Owner implements AutoCloseable {
         try {
             threads.execute(() -> answer(repeat, reply));
         } catch (RejectedExecutionException _) {
+            answers.get(Execution.Reuse.NONE).increment();
             reply.complete(new Repeat.Declined("it is too busy"));
         }
         return reply;

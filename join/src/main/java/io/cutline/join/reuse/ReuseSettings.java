@@ -2,8 +2,8 @@ package io.cutline.join.reuse;
 
 /**
  * @param memoryBytes {@code cutline.reuse_memory}: what this node may keep for repeated queries. 0 turns reuse off
- * @param owners {@code cutline.reuse_owners}: at most this many nodes keep the answers over one set of indices. Each fetches all their changes
- * @param eager {@code cutline.reuse_eager}: reuse whatever it costs and however long it takes. For tests
+ * @param owners {@code cutline.reuse_owners}: at most this many nodes keep the answers of queries that have the same largest index. Each fetches all its changes
+ * @param eager {@code cutline.reuse_eager}: reuse whatever it costs. For tests
  */
 public record ReuseSettings(long memoryBytes, int owners, boolean eager) {
     /** A share of this JVM's heap, unless a system property of the setting's name says otherwise. */

@@ -1,5 +1,6 @@
 package io.cutline.join.reuse;
 
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.expr.value.Values;
 import io.cutline.cut.Cut;
@@ -8,6 +9,7 @@ import io.cutline.join.Execution;
 import io.cutline.join.JoinService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ public final class ReusingEngine implements Engine, AutoCloseable {
 
     final JoinService plain;
     final JoinService.Host host;
-    final ReuseSettings settings;
+    private final ReuseSettings settings;
     final Sightings sightings = new Sightings();
     private final Owner owner;
 
@@ -54,13 +56,19 @@ public final class ReusingEngine implements Engine, AutoCloseable {
         return plain.explain(query);
     }
 
-    /** Chosen by rendezvous hashing, so that a node's coming or going moves few other nodes' answers. */
+    /**
+     * One of the few nodes that follow the query's largest index. They are chosen by rendezvous hashing, so that a node's coming
+     * or going moves few other nodes' answers.
+     */
     String ownerOf(BoundQuery bound) {
-        int indices = bound.query().indices().keySet().hashCode();
+        IndexInfo largest = Collections.max(
+                bound.query().indices().values(),
+                Comparator.comparingInt((IndexInfo index) -> index.settings().shards())
+                        .thenComparing(IndexInfo::name));
         return host.catalog().state().nodes().values().stream()
                 .filter(node -> node.up() && !node.draining())
                 .map(NodeInfo::name)
-                .sorted(byRank(indices))
+                .sorted(byRank(largest.name().hashCode()))
                 .limit(settings.owners())
                 .min(byRank(bound.key().hashCode()))
                 .orElse(host.transport().self());

@@ -3,7 +3,6 @@ package io.cutline.join.reuse;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
-import io.cutline.core.rpc.Scheduler;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** One query with the cache on. It takes a whole answer from the owner, or else runs in the ordinary way and is noted. */
@@ -19,11 +19,9 @@ final class ReusingRun implements Execution {
     /** Sending a longer answer costs about as much as computing it. */
     private static final long MOST_ANSWER_BYTES = 8 << 20;
 
-    /** An owner that answers pings is waited for no longer than this, plus a few times what the query took without it. */
-    private static final Duration LEAST_PATIENCE = Duration.ofMillis(200);
+    /** A silent owner is waited for this long, or for half of what the query took without it. */
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(50);
 
-    private static final int PATIENCE_IN_RUNS = 4;
-    private static final Duration LONGEST_SILENCE = Duration.ofMillis(50);
     private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -105,22 +103,20 @@ final class ReusingRun implements Execution {
         plain = engine.plain.start(query);
     }
 
-    /** An owner that is given up on may finish, for the next to ask. Only cancelling the query stops it. */
+    /**
+     * An owner that is slow but alive is waited for: running the query as well would add load just when there is too much.
+     * One that is given up on may finish, for the next to ask. Only cancelling the query stops it.
+     */
     private Repeat.Reply ask(String owner, Repeat repeat) {
-        if (isUnwell(owner)) {
-            return new Repeat.Declined("it is not answering");
+        watch(owner, Math.max(LEAST_PATIENCE.toNanos(), repeat.last().tookNanos() / 2));
+        if (reply.state() == Future.State.SUCCESS) {
+            return reply.resultNow();
         }
         CompletableFuture<Repeat.Reply> call = engine.host.transport().call(owner, Repeat.ASK, repeat, CALL_TIMEOUT);
         call.whenComplete((given, error) -> reply.complete(
                 error == null
                         ? given
                         : new Repeat.Declined(CutlineException.of(error).getMessage())));
-        Scheduler clock = engine.host.scheduler();
-        watch(
-                owner,
-                clock.nanoTime()
-                        + LEAST_PATIENCE.toNanos()
-                        + PATIENCE_IN_RUNS * repeat.last().tookNanos());
         try {
             return reply.join();
         } catch (CancellationException _) {
@@ -129,21 +125,15 @@ final class ReusingRun implements Execution {
         }
     }
 
-    private void watch(String owner, long untilNanos) {
-        Scheduler clock = engine.host.scheduler();
-        Scheduler.Timer timer = clock.schedule(WATCH_PAUSE, () -> {
-            boolean late = !engine.settings.eager() && clock.nanoTime() - untilNanos > 0;
-            if (late || isUnwell(owner)) {
-                reply.complete(new Repeat.Declined("it took too long"));
-            } else {
-                watch(owner, untilNanos);
-            }
-        });
-        reply.whenComplete((_, _) -> timer.cancel());
-    }
-
-    private boolean isUnwell(String owner) {
-        return !engine.settings.eager() && engine.plain.silenceOf(owner).compareTo(LONGEST_SILENCE) > 0;
+    private void watch(String owner, long patienceNanos) {
+        if (reply.isDone()) {
+            return;
+        }
+        if (engine.plain.silenceOf(owner).toNanos() > patienceNanos) {
+            reply.complete(new Repeat.Declined("it is not answering"));
+        } else {
+            engine.host.scheduler().schedule(WATCH_PAUSE, () -> watch(owner, patienceNanos));
+        }
     }
 
     private void note(BoundQuery known) {

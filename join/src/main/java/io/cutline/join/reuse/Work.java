@@ -59,6 +59,7 @@ final class Work implements Pass, AutoCloseable {
     public List<Batch> run(Plan plan) {
         runs++;
         Execution run = owner.engine.start(BoundQuery.with(query, plan));
+        wanted.whenComplete((_, _) -> run.close());
         List<Batch> rows = drain(run, batch -> handle(batch.rows()));
         spend(Costs.of(run.stats(), 1));
         return rows;
@@ -89,6 +90,7 @@ final class Work implements Pass, AutoCloseable {
         return pieces;
     }
 
+    /** It is not cancelled with the query, since other answers may be waiting for it. */
     private List<Batch> fetch(IndexInfo index, Numbers from, Numbers to, List<Column> columns) {
         Cut cut = new Cut(query.cut().id(), Map.of(index.uuid(), new Cut.Numbers(index.epoch(), to.seqNos())));
         var at = new Engine.Query(query.plan(), List.of(), query.indices(), cut, false, query.keyTravel());
@@ -99,7 +101,6 @@ final class Work implements Pass, AutoCloseable {
 
     private List<Batch> drain(Execution run, Consumer<Batch> each) {
         try (run) {
-            wanted.whenComplete((_, _) -> run.close());
             List<Batch> rows = new ArrayList<>();
             for (Optional<Batch> batch = run.next(); batch.isPresent(); batch = run.next()) {
                 memory.add(batch.get().sizeInBytes());

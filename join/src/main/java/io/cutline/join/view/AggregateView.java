@@ -65,10 +65,10 @@ final class AggregateView implements View {
     }
 
     @Override
-    public List<Changes> advance(Pass pass, Expr wanted) {
+    public List<Changes> advance(Pass pass, Interest interest) {
         Bag difference = new Bag();
         Set<Object> touched = new HashSet<>();
-        for (Changes changes : input.advance(pass, Expr.TRUE)) {
+        for (Changes changes : input.advance(pass, Interest.ALL)) {
             pass.handle(changes.size());
             for (int row = 0; row < changes.size(); row++) {
                 Object key = keys.of(changes.rows(), row);

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** The rows of a whole query at one cut, with what it takes to bring them to a later one. */
+/** The rows of a whole query at one cut, with what it takes to bring them to another. */
 public final class Answer {
     /** A plan, divided at its lowest sort. What lies above has few rows, so ordinary operators run it afresh. */
     private record Shape(Plan input, List<SortKey> keys, long needed, List<Step> finish) {

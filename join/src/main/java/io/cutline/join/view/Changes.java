@@ -8,10 +8,21 @@ import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.eval.Evaluator;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Rows, each with the number of times that it appeared, which is negative if it vanished. A row may occur again, with either sign. */
-public record Changes(Batch rows, long[] weights) {
+/**
+ * Rows, each with the number of times that it appeared, which is negative if it vanished. A row may occur again, with either sign.
+ *
+ * @param hashCodes of the keys in some columns, kept because many answers sift the same changes, and reading a string is a cache miss
+ */
+public record Changes(Batch rows, long[] weights, Map<Vector, int[]> hashCodes) {
+    Changes(Batch rows, long[] weights) {
+        this(rows, weights, new ConcurrentHashMap<>());
+    }
+
     /** Rows whose last column is their weight. */
     public static Changes ofWeighted(Batch batch) {
         List<Vector> columns = batch.columns();
@@ -30,14 +41,37 @@ public record Changes(Batch rows, long[] weights) {
         return weights.length;
     }
 
+    public Changes undone() {
+        return new Changes(rows, Arrays.stream(weights).map(weight -> -weight).toArray(), hashCodes);
+    }
+
     public Changes columns(List<Integer> positions) {
         return new Changes(
-                new Batch(size(), positions.stream().map(rows::column).toList()), weights);
+                new Batch(size(), positions.stream().map(rows::column).toList()), weights, hashCodes);
     }
 
     Changes filter(Evaluator condition) {
         int[] kept = new int[size()];
-        int count = condition.select(rows, kept);
+        return keep(kept, condition.select(rows, kept));
+    }
+
+    Changes sift(Interest.Sieve sieve) {
+        int[] codes = hashCodes.computeIfAbsent(rows.column(sieve.column()), _ -> {
+            Keys keys = new Keys(List.of(sieve.column()), List.of(true));
+            return IntStream.range(0, size())
+                    .map(row -> keys.of(rows, row).hashCode())
+                    .toArray();
+        });
+        int[] kept = new int[size()];
+        int count = 0;
+        for (int row = 0; row < codes.length; row++) {
+            kept[count] = row;
+            count += sieve.keys().mayContain(codes[row]) ? 1 : 0;
+        }
+        return keep(kept, count);
+    }
+
+    private Changes keep(int[] kept, int count) {
         if (count == size()) {
             return this;
         }

@@ -83,41 +83,42 @@ final class JoinView implements View {
     }
 
     @Override
-    public List<Changes> advance(Pass pass, Expr wanted) {
-        BitSet columns = Exprs.columns(wanted);
-        int width = join.left().types().size();
-        Expr ofLeft = !keepsLeft() && columns.length() <= width ? wanted : Expr.TRUE;
-        Expr ofRight = isInner() && kept != Kept.RIGHT && columns.nextSetBit(0) >= width
-                ? Exprs.remap(wanted, column -> column - width)
-                : Expr.TRUE;
-        Patch patch = new Patch(pass, left.view.advance(pass, ofLeft), right.view.advance(pass, ofRight));
+    public List<Changes> advance(Pass pass, Interest interest) {
+        Patch patch = new Patch(pass, interest.condition());
         patch.updateKept();
-        List<Changes> output = patch.output(ofLeft, ofRight);
+        List<Changes> output = patch.output();
         patch.forgetUnmatched();
         return output;
     }
 
     private final class Patch {
         private final Pass pass;
+
+        /** A condition goes to a side if it reads only that one, and dropping rows there can harm nothing that is kept. */
+        private final Expr ofLeft;
+
+        private final Expr ofRight;
         private final Map<Object, Bag> onLeft;
         private final Map<Object, Bag> onRight;
 
-        /** Most changes to a large side have no partner in the kept one, and cost only a look-up. */
-        Patch(Pass pass, List<Changes> leftChanges, List<Changes> rightChanges) {
+        Patch(Pass pass, Expr wanted) {
             this.pass = pass;
-            Predicate<Object> matchable = key -> key != Keys.Special.UNMATCHABLE;
+            BitSet columns = Exprs.columns(wanted);
+            int width = join.left().types().size();
+            ofLeft = !keepsLeft() && columns.length() <= width ? wanted : Expr.TRUE;
+            ofRight = isInner() && kept != Kept.RIGHT && columns.nextSetBit(0) >= width
+                    ? Exprs.remap(wanted, column -> column - width)
+                    : Expr.TRUE;
             if (keepsLeft()) {
-                onLeft = left.byKey(leftChanges, _ -> true, pass);
-                onRight = right.byKey(rightChanges, matchable.and(among(left.kept(), onLeft)), pass);
+                onLeft = left.changes(ofLeft, pass);
+                onRight = right.changesThatMatch(left, onLeft, ofRight, pass);
             } else {
-                onRight = right.byKey(rightChanges, matchable, pass);
+                onRight = right.changes(ofRight, pass);
                 boolean needsPartner = kept == Kept.RIGHT && !Pairs.keepsUnmatched(join);
-                onLeft = left.byKey(leftChanges, needsPartner ? among(right.kept(), onRight) : _ -> true, pass);
+                onLeft =
+                        needsPartner ? left.changesThatMatch(right, onRight, ofLeft, pass) : left.changes(ofLeft, pass);
             }
-        }
-
-        private static Predicate<Object> among(Map<Object, Bag> rows, Map<Object, Bag> changes) {
-            return key -> rows.containsKey(key) || changes.containsKey(key);
+            onRight.remove(Keys.Special.UNMATCHABLE);
         }
 
         void updateKept() {
@@ -135,11 +136,11 @@ final class JoinView implements View {
             }
         }
 
-        List<Changes> output(Expr ofLeft, Expr ofRight) {
+        List<Changes> output() {
             Map<Object, Bag> newLeft =
                     keepsLeft() ? left.kept() : left.fetch(keyValues(right, onRight, _ -> true), ofLeft, pass);
             Map<Object, Bag> newRight =
-                    kept == Kept.RIGHT || kept == Kept.LEFT_AND_MATCHES ? right.kept() : fetchRight(ofRight);
+                    kept == Kept.RIGHT || kept == Kept.LEFT_AND_MATCHES ? right.kept() : fetchRight();
             Pairs pairs = new Pairs(join, pass);
             onLeft.forEach((key, change) -> pairs.add(change, newRight.getOrDefault(key, Side.NO_ROWS), 1));
             onRight.forEach((key, change) -> {
@@ -155,12 +156,12 @@ final class JoinView implements View {
             return pairs.finish();
         }
 
-        private Map<Object, Bag> fetchRight(Expr wanted) {
+        private Map<Object, Bag> fetchRight() {
             List<List<Object>> values = keyValues(left, onLeft, _ -> true);
             if (!isInner()) {
                 values.addAll(keyValues(right, onRight, _ -> true));
             }
-            return right.fetch(values, wanted, pass);
+            return right.fetch(values, ofRight, pass);
         }
 
         private static List<List<Object>> keyValues(Side side, Map<Object, Bag> changes, Predicate<Object> needed) {

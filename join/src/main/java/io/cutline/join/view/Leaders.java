@@ -55,7 +55,7 @@ final class Leaders {
     /** Says whether anything changed. */
     boolean advance(Pass pass) {
         Bag difference = new Bag();
-        for (Changes changes : view.advance(pass, mayLead())) {
+        for (Changes changes : view.advance(pass, new Interest(mayLead()))) {
             pass.handle(changes.size());
             for (int row = 0; row < changes.size(); row++) {
                 if (bound == null || order.compare(changes.rows(), row, bound, 0) <= 0) {

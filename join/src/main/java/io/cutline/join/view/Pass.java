@@ -5,7 +5,7 @@ import io.cutline.core.data.Column;
 import io.cutline.join.plan.Plan;
 import java.util.List;
 
-/** What views need while they are built at a cut, or taken from the last cut to a new one. */
+/** What views need while they are built at a cut, or taken from the last cut to a new one, which may be earlier. */
 public interface Pass {
     /** The rows of a plan at the new cut. */
     List<Batch> run(Plan plan);

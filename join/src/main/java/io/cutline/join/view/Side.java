@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** One input of a join: its changes by key, and such of its rows as are kept. */
@@ -14,9 +16,9 @@ final class Side {
     /** Never changed. */
     static final Bag NO_ROWS = new Bag();
 
-    final Plan plan;
-    final View view;
     final Keys keys;
+    private final Plan plan;
+    private final View view;
 
     /** Whether equal rows are fetched as one with a count, which is all that a semi or anti join without a residual needs. */
     private final boolean counted;
@@ -24,6 +26,9 @@ final class Side {
     private final Memory memory;
     private final Map<Object, Bag> kept = new HashMap<>();
     private long bytes;
+
+    /** Null until the other side asks. */
+    private KeyBits bits;
 
     Side(Plan plan, Keys keys, boolean counted, Views views) {
         this.plan = plan;
@@ -33,8 +38,33 @@ final class Side {
         memory = views.memory().part();
     }
 
-    /** The changes under each key that is of interest, unless they cancel. */
-    Map<Object, Bag> byKey(List<Changes> pieces, Predicate<Object> interesting, Pass pass) {
+    /** Moves to the pass's cut, and gives the changes under each key, unless they cancel. */
+    Map<Object, Bag> changes(Expr wanted, Pass pass) {
+        return byKey(view.advance(pass, new Interest(wanted)), _ -> true, pass);
+    }
+
+    /** The same, under the keys that the other side keeps or has changes for. Most changes to a large side are under none. */
+    Map<Object, Bag> changesThatMatch(Side other, Map<Object, Bag> onOther, Expr wanted, Pass pass) {
+        Optional<Interest.Sieve> sieve = keys.columns().size() == 1
+                ? Optional.of(new Interest.Sieve(keys.columns().getFirst(), other.bitsWith(onOther.keySet())))
+                : Optional.empty();
+        return byKey(
+                view.advance(pass, new Interest(wanted, sieve)),
+                key -> other.kept.containsKey(key) || onOther.containsKey(key),
+                pass);
+    }
+
+    /** It must be told of every key before that is kept. */
+    private KeyBits bitsWith(Set<Object> more) {
+        if (bits == null || bits.isCrowded()) {
+            bits = new KeyBits(kept.size() + more.size());
+            kept.keySet().forEach(bits::add);
+        }
+        more.forEach(bits::add);
+        return bits;
+    }
+
+    private Map<Object, Bag> byKey(List<Changes> pieces, Predicate<Object> interesting, Pass pass) {
         Map<Object, Bag> byKey = new HashMap<>();
         for (Changes changes : pieces) {
             int taken = 0;

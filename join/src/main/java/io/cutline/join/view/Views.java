@@ -1,7 +1,7 @@
 package io.cutline.join.view;
 
+import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
-import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.plan.Plan;
@@ -51,40 +51,39 @@ record Views(Pass pass, Memory memory) {
     }
 
     private static View scan(Plan.Scan scan) {
-        View index = (pass, _) -> pass.changes(scan.index(), scan.columns());
-        View passing = filter(index, scan.filter());
-        return (pass, wanted) ->
-                filter(passing, Exprs.remap(wanted, scan.output()::get)).advance(pass, Expr.TRUE).stream()
-                        .map(changes -> changes.columns(scan.output()))
-                        .toList();
+        List<Expr> output =
+                Rewrites.refs(scan.columns().stream().map(Column::type).toList(), scan.output());
+        Evaluator filter = Evaluator.compile(scan.filter());
+        return (pass, interest) -> {
+            Interest own = interest.below(output);
+            Evaluator wanted = Evaluator.compile(own.condition());
+            return pass.changes(scan.index(), scan.columns()).stream()
+                    .map(changes -> own.sieve().map(changes::sift).orElse(changes))
+                    .map(changes -> changes.filter(filter).filter(wanted).columns(scan.output()))
+                    .toList();
+        };
     }
 
     private static View filter(View input, Expr condition) {
-        if (condition.equals(Expr.TRUE)) {
-            return input;
-        }
         Evaluator test = Evaluator.compile(condition);
-        return new RowByRow(input, changes -> changes.filter(test), wanted -> wanted);
+        return new RowByRow(input, changes -> changes.filter(test), interest -> interest);
     }
 
     private static View project(View input, List<Expr> columns) {
         List<Evaluator> compiled = columns.stream().map(Evaluator::compile).toList();
-        return new RowByRow(input, changes -> changes.project(compiled), wanted -> {
-            Expr below = Exprs.substitute(wanted, columns);
-            return Exprs.canFail(below) ? Expr.TRUE : below;
-        });
+        return new RowByRow(input, changes -> changes.project(compiled), interest -> interest.below(columns));
     }
 
     private static View union(List<View> inputs) {
-        return (pass, wanted) -> inputs.stream()
-                .flatMap(input -> input.advance(pass, wanted).stream())
+        return (pass, interest) -> inputs.stream()
+                .flatMap(input -> input.advance(pass, interest).stream())
                 .toList();
     }
 
-    private record RowByRow(View input, UnaryOperator<Changes> step, UnaryOperator<Expr> onInput) implements View {
+    private record RowByRow(View input, UnaryOperator<Changes> step, UnaryOperator<Interest> onInput) implements View {
         @Override
-        public List<Changes> advance(Pass pass, Expr wanted) {
-            return input.advance(pass, onInput.apply(wanted)).stream()
+        public List<Changes> advance(Pass pass, Interest interest) {
+            return input.advance(pass, onInput.apply(interest)).stream()
                     .filter(changes -> changes.size() > 0)
                     .map(step)
                     .toList();
