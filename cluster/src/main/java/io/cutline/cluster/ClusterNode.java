@@ -130,7 +130,7 @@ public final class ClusterNode implements AutoCloseable {
         return metadata;
     }
 
-    public ShardStore shardStore() {
+    public LuceneShardStore shardStore() {
         return shardStore;
     }
 

@@ -8,6 +8,7 @@ import io.cutline.join.JoinService;
 import io.cutline.join.JoinSettings;
 import io.cutline.join.reuse.ReuseSettings;
 import io.cutline.join.reuse.ReusingEngine;
+import io.cutline.server.drill.DrillWhenLoaded;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Router;
@@ -49,6 +50,7 @@ public final class Node implements AutoCloseable {
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
+    private final DrillWhenLoaded drills = new DrillWhenLoaded();
     private final Ports ports = new Ports();
     private final NodeConfig config;
     private final ClusterNode cluster;
@@ -107,6 +109,7 @@ public final class Node implements AutoCloseable {
         LOG.info("stopping");
         ports.close();
         reuse.close();
+        drills.close();
         engine.close();
         cutThread.close();
         cluster.close();
@@ -117,6 +120,7 @@ public final class Node implements AutoCloseable {
     private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
         cuts.start();
         WarmUp.run(cluster, config.seeds(), sessions);
+        drills.start(cluster.shardStore(), config.data().resolve("drill"));
         long budgetBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
         Budget bodies = new Budget(budgetBytes);
         measure(bodies);

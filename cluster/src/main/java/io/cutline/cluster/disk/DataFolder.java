@@ -24,6 +24,7 @@ import org.apache.lucene.util.IOUtils;
  * groups/UUID/       a copy of a group
  * damaged/UUID/      a copy that was set aside, until its successor has caught up
  * spill/             the temporary files of queries
+ * drill/             made-up data, while the node warms up
  * trash/             what is being deleted
  * </pre>
  */

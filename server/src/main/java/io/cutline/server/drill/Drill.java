@@ -1,0 +1,77 @@
+package io.cutline.server.drill;
+
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.time.InstantSource;
+import io.cutline.join.JoinSettings;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
+import io.cutline.sql.session.SqlService;
+import io.cutline.core.rpc.ThreadScheduler;
+
+import io.cutline.join.JoinService;
+import io.cutline.sql.Result;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+
+/** One run of {@link Exercises}, through two engines that share the {@link Shelves}. */
+public final class Drill {
+    /** One at a time, they would spend the load waiting for a core at each hand-off between threads. */
+    private static final int QUERIES_AT_ONCE = 20;
+
+    private Drill() {}
+
+    /**
+     * Asks queries until it has asked {@code most} or {@code enough} says so, and gives how many it asked.
+     *
+     * @param folder for its files. It is emptied first, and deleted afterwards
+     */
+    public static int run(Path folder, int most, BooleanSupplier enough) throws IOException {
+        RandomGenerator random = new SplittableRandom(1);
+        Map<String, Loopback> network = new ConcurrentHashMap<>();
+        try (Shelves shelves = new Shelves(folder, random);
+                ThreadScheduler thread = new ThreadScheduler("drill");
+                JoinService first = engine(Shelves.NODES.getFirst(), shelves, network, thread, folder);
+                JoinService _ = engine(Shelves.NODES.getLast(), shelves, network, thread, folder);
+                ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+            Sessions sessions = new SqlService(shelves, shelves, first, thread, InstantSource.system());
+            shelves.fill();
+            Exercises exercises = new Exercises(random);
+            int asked = 0;
+            for (; asked < most && !enough.getAsBoolean(); asked += QUERIES_AT_ONCE) {
+                shelves.churn();
+                Stream.generate(exercises::next)
+                        .limit(QUERIES_AT_ONCE)
+                        .map(exercise -> CompletableFuture.runAsync(() -> ask(sessions, exercise), clients))
+                        .toList()
+                        .forEach(CompletableFuture::join);
+            }
+            return asked;
+        }
+    }
+
+    private static JoinService engine(
+            String node, Shelves shelves, Map<String, Loopback> network, ThreadScheduler thread, Path folder) {
+        network.put(node, new Loopback(node, network, thread));
+        return new JoinService(
+                new JoinService.Host(
+                        network.get(node), thread, shelves, shelves.heldBy(node), shelves.store(), folder.resolve(node)),
+                JoinSettings.fromSystem(),
+                new SimpleMeterRegistry());
+    }
+
+    private static void ask(Sessions sessions, Exercises.Exercise exercise) {
+        try (Session session = sessions.open(Map.of()); Result result = session.execute(session.prepare(exercise.sql(), List.of()), exercise.values())) {
+            while (result.next().isPresent()) {}
+        }
+    }
+}

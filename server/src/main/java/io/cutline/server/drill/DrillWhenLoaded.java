@@ -1,0 +1,56 @@
+package io.cutline.server.drill;
+
+import java.time.Duration;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.cutline.shard.store.LuceneShardStore;
+import java.nio.file.Path;
+import io.cutline.core.rpc.ThreadScheduler;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs one {@link Drill} if the node comes to hold much data before it has run many scans. With little data cold code is
+ * fast enough, and real queries are the better drill, so they end it.
+ */
+public final class DrillWhenLoaded implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DrillWhenLoaded.class);
+    private static final long LEAST_DOCUMENTS = Long.getLong("cutline.drill_from_documents", 300_000);
+    private static final long MOST_REAL_SCANS = 200;
+    private static final int QUERIES = Integer.getInteger("cutline.drill_queries", 8_000);
+    private static final Duration LIMIT = Duration.ofSeconds(30);
+
+    private final ThreadScheduler thread = new ThreadScheduler("drill");
+    private volatile boolean closed;
+
+    public void start(LuceneShardStore store, Path folder) {
+        thread.repeat(Duration.ofMillis(500), () -> {
+            if (isTooLate(store)) {
+                close();
+            } else if (store.documents() >= LEAST_DOCUMENTS) {
+                drill(store, folder);
+                close();
+            }
+        });
+    }
+
+    private void drill(LuceneShardStore store, Path folder) {
+        long startNanos = thread.nanoTime();
+        try {
+            int asked = Drill.run(folder, QUERIES, () -> isTooLate(store) || thread.nanoTime() - startNanos > LIMIT.toNanos());
+            LOG.info("warmed up on {} made-up queries in {} ms", asked, TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("could not warm up, so the first queries will be slower", e);
+        }
+    }
+
+    private boolean isTooLate(LuceneShardStore store) {
+        return closed || store.scans() > MOST_REAL_SCANS;
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.close();
+    }
+}
