@@ -20,7 +20,6 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.shard.ShardStore;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

@@ -11,12 +11,13 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cutline",
         description = "Exact SQL joins across sharded, continuously refreshing document indices.",
-        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class},
+        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class, TrainCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and not at the next command."
+            "  build    Builds now, and not at the next command.",
+            "  train    Makes the cache from which nodes start faster. A build does this on four cores or more."
         })
 public final class Main {
     @Option(

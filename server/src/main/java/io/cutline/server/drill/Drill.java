@@ -1,27 +1,26 @@
 package io.cutline.server.drill;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.IOException;
-import java.time.InstantSource;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.join.JoinService;
 import io.cutline.join.JoinSettings;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.random.RandomGenerator;
+import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import io.cutline.sql.session.SqlService;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import io.cutline.sql.session.SqlService;
-import io.cutline.core.rpc.ThreadScheduler;
-
-import io.cutline.join.JoinService;
-import io.cutline.sql.Result;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 
 /** One run of {@link Exercises}, through two engines that share the {@link Shelves}. */
 public final class Drill {
@@ -64,13 +63,19 @@ public final class Drill {
         network.put(node, new Loopback(node, network, thread));
         return new JoinService(
                 new JoinService.Host(
-                        network.get(node), thread, shelves, shelves.heldBy(node), shelves.store(), folder.resolve(node)),
+                        network.get(node),
+                        thread,
+                        shelves,
+                        shelves.heldBy(node),
+                        shelves.store(),
+                        folder.resolve(node)),
                 JoinSettings.fromSystem(),
                 new SimpleMeterRegistry());
     }
 
     private static void ask(Sessions sessions, Exercises.Exercise exercise) {
-        try (Session session = sessions.open(Map.of()); Result result = session.execute(session.prepare(exercise.sql(), List.of()), exercise.values())) {
+        try (Session session = sessions.open(Map.of());
+                Result result = session.execute(session.prepare(exercise.sql(), List.of()), exercise.values())) {
             while (result.next().isPresent()) {}
         }
     }

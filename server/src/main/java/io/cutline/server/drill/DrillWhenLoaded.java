@@ -1,13 +1,13 @@
 package io.cutline.server.drill;
 
-import java.time.Duration;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.cutline.shard.store.LuceneShardStore;
-import java.nio.file.Path;
-import io.cutline.core.rpc.ThreadScheduler;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs one {@link Drill} if the node comes to hold much data before it has run many scans. With little data cold code is
@@ -37,8 +37,12 @@ public final class DrillWhenLoaded implements AutoCloseable {
     private void drill(LuceneShardStore store, Path folder) {
         long startNanos = thread.nanoTime();
         try {
-            int asked = Drill.run(folder, QUERIES, () -> isTooLate(store) || thread.nanoTime() - startNanos > LIMIT.toNanos());
-            LOG.info("warmed up on {} made-up queries in {} ms", asked, TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
+            int asked = Drill.run(
+                    folder, QUERIES, () -> isTooLate(store) || thread.nanoTime() - startNanos > LIMIT.toNanos());
+            LOG.info(
+                    "warmed up on {} made-up queries in {} ms",
+                    asked,
+                    TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
         } catch (IOException | RuntimeException e) {
             LOG.warn("could not warm up, so the first queries will be slower", e);
         }

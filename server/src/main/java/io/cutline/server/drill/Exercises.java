@@ -2,9 +2,9 @@ package io.cutline.server.drill;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
-import java.util.random.RandomGenerator;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 
 /** Makes up queries on the {@link Library}: the common forms of a join, each with filters drawn at random. */
 final class Exercises {
@@ -61,8 +61,9 @@ final class Exercises {
             case "state" -> "t" + random.nextInt(Library.STATES);
             case "word" -> "w" + random.nextInt(Library.WORDS);
             case "weight" -> random.nextDouble(10);
-            case "card" -> (long) Library.skewed(Library.READERS.rows, random);
-            case "due" -> TimeUnit.SECONDS.toMicros(Library.FIRST_DUE.getEpochSecond() + random.nextInt(Library.DUE_SECONDS));
+            case "card" -> (long) Library.skewed(Library.READERS.rows(), random);
+            case "due" ->
+                TimeUnit.SECONDS.toMicros(Library.FIRST_DUE.getEpochSecond() + random.nextInt(Library.DUE_SECONDS));
             default -> throw new IllegalArgumentException(blank);
         };
     }

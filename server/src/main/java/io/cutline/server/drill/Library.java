@@ -1,15 +1,16 @@
 package io.cutline.server.drill;
 
 import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import io.cutline.core.data.Mapping;
 import java.util.random.RandomGenerator;
-import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The made-up data: a library's loans, books and readers, with every type of field, some nulls, and skewed keys. */
-enum Library {
+public enum Library {
     LOANS(20_000, 8),
     BOOKS(4_000, 4),
     READERS(1_000, 4);
@@ -33,7 +34,7 @@ enum Library {
     static final Instant FIRST_DUE = Instant.parse("2020-01-01T00:00:00Z");
     static final int DUE_SECONDS = 30_000_000;
 
-    final int rows;
+    private final int rows;
     final int shards;
 
     Library(int rows, int shards) {
@@ -41,15 +42,35 @@ enum Library {
         this.shards = shards;
     }
 
-    String table() {
+    public int rows() {
+        return rows;
+    }
+
+    /** The body of the request that creates its index. */
+    public String definition() {
+        String fields = MAPPING.fields().stream()
+                .map(field -> "\"%s\":{\"type\":\"%s\"}"
+                        .formatted(field.name(), field.type().name().toLowerCase(Locale.ROOT)))
+                .collect(Collectors.joining(","));
+        return "{\"settings\":{\"number_of_shards\":%s},\"mappings\":{\"properties\":{%s}}}".formatted(shards, fields);
+    }
+
+    /** The body of a bulk that adds some rows. */
+    public String bulk(int firstRow, int count, RandomGenerator random) {
+        return IntStream.range(firstRow, firstRow + count)
+                .mapToObj(row -> "{\"index\":{\"_id\":\"" + row + "\"}}\n" + source(row, random) + "\n")
+                .collect(Collectors.joining());
+    }
+
+    public String table() {
         return name().toLowerCase(Locale.ROOT);
     }
 
     /** A book has its own isbn and a reader its own card. Other rows refer to one. */
-    byte[] source(int row, RandomGenerator random) {
+    String source(int row, RandomGenerator random) {
         int isbn = this == BOOKS ? row : skewed(BOOKS.rows + 50, random);
         int card = this == READERS ? row : skewed(READERS.rows + 10, random);
-        String json = "{\"isbn\":" + orNull("\"978-0-00-" + isbn + "\"", random)
+        return "{\"isbn\":" + orNull("\"978-0-00-" + isbn + "\"", random)
                 + ",\"card\":" + card
                 + ",\"shelf\":\"s" + skewed(SHELVES, random)
                 + "\",\"state\":\"t" + skewed(STATES, random)
@@ -59,7 +80,6 @@ enum Library {
                 + ",\"weight\":" + random.nextInt(100) / 10.0
                 + ",\"rare\":" + random.nextBoolean()
                 + ",\"due\":\"" + FIRST_DUE.plusSeconds(random.nextInt(DUE_SECONDS)) + "\"}";
-        return json.getBytes(StandardCharsets.UTF_8);
     }
 
     static int skewed(int bound, RandomGenerator random) {

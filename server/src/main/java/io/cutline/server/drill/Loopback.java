@@ -1,14 +1,13 @@
 package io.cutline.server.drill;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.Map;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-
 import io.cutline.core.wire.Codec;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** A transport between engines in one process. Messages are encoded as they would be for a socket. */
 final class Loopback implements Transport {

@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 
 /** A column of text as UTF-8 in one array, which costs the collector nothing. One thread appends; others read a snapshot. */
@@ -25,7 +26,11 @@ final class Texts {
         int start = bound(size);
         byte[] utf8 = text == null ? new byte[0] : text.getBytes(StandardCharsets.UTF_8);
         int end = Math.addExact(start, utf8.length);
-        bytes = ArrayUtil.grow(bytes, end);
+        if (end > bytes.length) {
+            // Smaller steps leave several times the column behind, in arrays so large that they crowd the young
+            // generation.
+            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length + bytes.length / 2));
+        }
         bounds = ArrayUtil.grow(bounds, size + 2);
         System.arraycopy(utf8, 0, bytes, start, utf8.length);
         bounds[++size] = text == null ? ~end : end;
