@@ -44,8 +44,8 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         this.length = length;
     }
 
-    /** Takes the input over, unless it throws. The file must end in Lucene's checksum. */
-    static CheckedInput open(IndexInput input, Consumer<CorruptIndexException> onDamage) throws IOException {
+    /** The checksum of each block of a file, which must end in Lucene's checksum. */
+    static int[] checksumsOf(IndexInput input) throws IOException {
         int[] checksums = new int[Math.toIntExact(Math.ceilDiv(input.length(), BLOCK_BYTES))];
         byte[] bytes = new byte[BLOCK_BYTES];
         for (int number = 0; number < checksums.length; number++) {
@@ -53,6 +53,11 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         }
         // Afterwards, so that it vouches for the bytes that the blocks' checksums came from.
         CodecUtil.checksumEntireFile(input);
+        return checksums;
+    }
+
+    /** Takes the input over. */
+    static CheckedInput open(IndexInput input, int[] checksums, Consumer<CorruptIndexException> onDamage) {
         CheckedInput whole = new CheckedInput(new File(input, checksums, onDamage), 0, input.length());
         whole.owner = true;
         return whole;

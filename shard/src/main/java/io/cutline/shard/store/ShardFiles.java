@@ -20,7 +20,6 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.NRTCachingDirectory;
 import org.apache.lucene.store.ReadOnceHint;
 import org.apache.lucene.util.IOSupplier;
-import org.apache.lucene.util.IOUtils;
 
 /**
  * A shard's folder. Lucene writes a dozen files for a segment and then packs them into one. Small ones are kept in memory
@@ -51,16 +50,15 @@ final class ShardFiles extends NRTCachingDirectory {
     @Override
     @SuppressWarnings("UnsynchronizedOverridesSynchronized")
     public IndexInput openInput(String name, IOContext context) throws IOException {
-        IndexInput input = super.openInput(name, context);
         if (context.hints().contains(ReadOnceHint.INSTANCE)) {
-            return input;
+            return super.openInput(name, context);
         }
-        try {
-            return CheckedInput.open(input, found -> damage = found);
-        } catch (IOException | RuntimeException e) {
-            IOUtils.closeWhileHandlingException(input);
-            throw e;
+        int[] checksums;
+        // Through a mapping of its own, or every page of every file would count as this process's memory.
+        try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
+            checksums = CheckedInput.checksumsOf(once);
         }
+        return CheckedInput.open(super.openInput(name, context), checksums, found -> damage = found);
     }
 
     /** Damage that some read has met. That read failed. */
