@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Gives queries their plans, from the node's cache if it can. Any thread may call it. */
 final class Compiler {
@@ -94,14 +95,24 @@ final class Compiler {
 
     private Planned plan(Shape shape, ClusterState state, Watch watch) {
         String key = shape.key();
-        Compiled compiled = plans.getIfPresent(key);
-        if (compiled == null || compiled.indicesIn(state).isEmpty()) {
-            compiled = watch.await(CompletableFuture.supplyAsync(() -> planAfresh(shape, state), planners));
-            if (shape.tokens().size() <= MAX_CACHED_TOKENS && key.length() <= MAX_CACHED_KEY_LENGTH) {
-                plans.put(key, compiled);
-            }
-        }
+        // It looks again when its turn comes, since many connections send a new query at once.
+        Supplier<Compiled> planning = () -> cached(key, state).orElseGet(() -> planAndKeep(key, shape, state));
+        Compiled compiled =
+                cached(key, state).orElseGet(() -> watch.await(CompletableFuture.supplyAsync(planning, planners)));
         return new Planned(compiled, shape.values(compiled.parameterTypes()));
+    }
+
+    private Optional<Compiled> cached(String key, ClusterState state) {
+        return Optional.ofNullable(plans.getIfPresent(key))
+                .filter(plan -> plan.indicesIn(state).isPresent());
+    }
+
+    private Compiled planAndKeep(String key, Shape shape, ClusterState state) {
+        Compiled compiled = planAfresh(shape, state);
+        if (shape.tokens().size() <= MAX_CACHED_TOKENS && key.length() <= MAX_CACHED_KEY_LENGTH) {
+            plans.put(key, compiled);
+        }
+        return compiled;
     }
 
     /** The limits on nesting each bound one step. Should several combine to beat them, the stack is the last. */
