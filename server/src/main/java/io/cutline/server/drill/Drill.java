@@ -32,7 +32,7 @@ public final class Drill {
     /**
      * Asks queries until it has asked {@code most} or {@code enough} says so, and gives how many it asked.
      *
-     * @param folder for its files. It is emptied first, and deleted afterwards
+     * @param folder for its files. It is deleted afterwards
      */
     public static int run(Path folder, int most, BooleanSupplier enough) throws IOException {
         RandomGenerator random = new SplittableRandom(1);

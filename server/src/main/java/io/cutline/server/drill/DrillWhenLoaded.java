@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,13 +18,15 @@ public final class DrillWhenLoaded implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DrillWhenLoaded.class);
     private static final long LEAST_DOCUMENTS = Long.getLong("cutline.drill_from_documents", 300_000);
     private static final long MOST_REAL_SCANS = 200;
-    private static final int QUERIES = Integer.getInteger("cutline.drill_queries", 8_000);
+    private static final int QUERIES = 8_000;
     private static final Duration LIMIT = Duration.ofSeconds(30);
 
     private final ThreadScheduler thread = new ThreadScheduler("drill");
     private volatile boolean closed;
 
-    public void start(LuceneShardStore store, Path folder) {
+    /** Deletes whatever an earlier process left in the folder. */
+    public void start(LuceneShardStore store, Path folder) throws IOException {
+        IOUtils.rm(folder);
         thread.repeat(Duration.ofMillis(500), () -> {
             if (isTooLate(store)) {
                 close();

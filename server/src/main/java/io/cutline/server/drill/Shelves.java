@@ -72,7 +72,6 @@ final class Shelves implements Catalog, Cuts, AutoCloseable {
     }
 
     void fill() throws IOException {
-        IOUtils.rm(folder);
         for (Library table : Library.values()) {
             IndexInfo index = state.requireIndex(table.table());
             List<Shard> opened = new ArrayList<>();
