@@ -11,13 +11,12 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cutline",
         description = "Exact SQL joins across sharded, continuously refreshing document indices.",
-        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class, TrainCommand.class},
+        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and not at the next command.",
-            "  train    Makes the cache from which nodes start faster. A build does this on four cores or more."
+            "  build    Builds now, and not at the next command."
         })
 public final class Main {
     @Option(

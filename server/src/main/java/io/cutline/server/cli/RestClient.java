@@ -5,7 +5,6 @@ import io.cutline.server.http.Json;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -13,22 +12,12 @@ import java.util.Optional;
 record RestClient(String address) {
     /** The JSON of the reply, whatever its status. */
     JsonNode call(String method, String path, Duration timeout) throws IOException {
-        return send(method, path, "", timeout);
-    }
-
-    /** As {@link #call}, with a body of JSON. */
-    JsonNode send(String method, String path, String body, Duration timeout) throws IOException {
         var connection = (HttpURLConnection)
                 URI.create("http://" + address + path).toURL().openConnection(java.net.Proxy.NO_PROXY);
         try {
             connection.setRequestMethod(method);
             connection.setConnectTimeout((int) timeout.toMillis());
             connection.setReadTimeout((int) timeout.toMillis());
-            if (!body.isEmpty()) {
-                connection.setRequestProperty("Content-Type", "application/json");
-                connection.setDoOutput(true);
-                connection.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
-            }
             return Json.MAPPER.readTree(
                     connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream());
         } catch (IOException e) {

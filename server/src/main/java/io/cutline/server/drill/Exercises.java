@@ -61,7 +61,7 @@ final class Exercises {
             case "state" -> "t" + random.nextInt(Library.STATES);
             case "word" -> "w" + random.nextInt(Library.WORDS);
             case "weight" -> random.nextDouble(10);
-            case "card" -> (long) Library.skewed(Library.READERS.rows(), random);
+            case "card" -> (long) Library.skewed(Library.READERS.rows, random);
             case "due" ->
                 TimeUnit.SECONDS.toMicros(Library.FIRST_DUE.getEpochSecond() + random.nextInt(Library.DUE_SECONDS));
             default -> throw new IllegalArgumentException(blank);

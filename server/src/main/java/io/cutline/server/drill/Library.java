@@ -6,11 +6,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The made-up data: a library's loans, books and readers, with every type of field, some nulls, and skewed keys. */
-public enum Library {
+enum Library {
     LOANS(20_000, 8),
     BOOKS(4_000, 4),
     READERS(1_000, 4);
@@ -34,7 +32,7 @@ public enum Library {
     static final Instant FIRST_DUE = Instant.parse("2020-01-01T00:00:00Z");
     static final int DUE_SECONDS = 30_000_000;
 
-    private final int rows;
+    final int rows;
     final int shards;
 
     Library(int rows, int shards) {
@@ -42,27 +40,7 @@ public enum Library {
         this.shards = shards;
     }
 
-    public int rows() {
-        return rows;
-    }
-
-    /** The body of the request that creates its index. */
-    public String definition() {
-        String fields = MAPPING.fields().stream()
-                .map(field -> "\"%s\":{\"type\":\"%s\"}"
-                        .formatted(field.name(), field.type().name().toLowerCase(Locale.ROOT)))
-                .collect(Collectors.joining(","));
-        return "{\"settings\":{\"number_of_shards\":%s},\"mappings\":{\"properties\":{%s}}}".formatted(shards, fields);
-    }
-
-    /** The body of a bulk that adds some rows. */
-    public String bulk(int firstRow, int count, RandomGenerator random) {
-        return IntStream.range(firstRow, firstRow + count)
-                .mapToObj(row -> "{\"index\":{\"_id\":\"" + row + "\"}}\n" + source(row, random) + "\n")
-                .collect(Collectors.joining());
-    }
-
-    public String table() {
+    String table() {
         return name().toLowerCase(Locale.ROOT);
     }
 

@@ -85,7 +85,7 @@ final class Shelves implements Catalog, Cuts, AutoCloseable {
                 opened.add(
                         store.open(Files.createDirectories(folder.resolve(table.table() + shard)), settings, _ -> {}));
             }
-            for (int row = 0; row < table.rows(); row++) {
+            for (int row = 0; row < table.rows; row++) {
                 put(table, row);
             }
             for (Shard shard : opened) {
@@ -107,8 +107,8 @@ final class Shelves implements Catalog, Cuts, AutoCloseable {
 
     private void replaceSome() throws IOException {
         for (Library table : Library.values()) {
-            for (int i = 0; i < table.rows() / Library.BOOKS.rows(); i++) {
-                put(table, random.nextInt(table.rows()));
+            for (int i = 0; i < table.rows / Library.BOOKS.rows; i++) {
+                put(table, random.nextInt(table.rows));
             }
         }
     }
