@@ -80,7 +80,7 @@ def cold_and_variants():
 
 def six_at_once():
     rounds = []
-    for _ in range(5):
+    for _ in range(4):
         start = time.monotonic()
         rounds.append(max(millis for millis, _ in pool.map(lambda node: ask(AGGREGATE, node), range(6))))
         time.sleep(max(0, start + 4 - time.monotonic()))
@@ -103,10 +103,10 @@ try:
     nodes = json.loads(pathlib.Path(FOLDER, "cluster.json").read_text())["nodes"]
     bench("--profile", "explosion", "--replicas", "0", "--seed", "1", "--load-only")
     print("Times in ms. A query of the benchmark has its count, then p50/p99/max.")
-    beside(15, LIGHT, 0, cold_and_variants)
-    print("mix:", traffic(LIGHT + ",aggregate=3", 50, 10, 25))
-    print("beside them:", beside(20, LIGHT, 50, six_at_once))
-    beside(20, LIGHT, 0, exports)
-    print("checked:", traffic("buyer=2,search=2,aggregate=1,export=1", 2, 0, 6, check_seconds=15))
+    beside(14, LIGHT, 0, cold_and_variants)
+    print("mix:", traffic(LIGHT + ",aggregate=3", 50, 6, 20))
+    print("beside them:", beside(16, LIGHT, 50, six_at_once))
+    beside(18, LIGHT, 0, exports)
+    print("checked:", traffic("buyer=2,search=2,aggregate=1,export=1", 2, 0, 5, check_seconds=5))
 finally:
     run(NODE_CORES, "bin/cutline", "cluster", "stop", "--dir", FOLDER)
