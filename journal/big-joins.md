@@ -90,7 +90,7 @@ Six 2,000,000-key joins at once, timed to the last answer, with one client sendi
 All finished with the same rows, and no node had a full collection. The first figure of each cell is from a colder cluster.
 I had expected shares to win here too. Through six nodes they do not: the work was already spread, and they took a fifth
 more CPU. The light join was never queued, but it was not fast either, and on this machine I cannot say how much of that is
-ours. **A p99 of 150 ms beside six big joins is not shown.**
+ours. A p99 of 150 ms beside six big joins was not shown here; [later runs](key-explosion.md#on-quieter-machines) measured it.
 
 In a separate run the benchmark sent eight such joins within two seconds. The last took 4.2 s, and DuckDB agreed with all eight.
 A `GROUP BY` with 6 million groups spilled 226 MB and took 11.5 s.
@@ -121,8 +121,9 @@ unchanged and passes, though that join still takes most of a minute. At the defa
 
 ## Limits
 
-- A join is divided only under an aggregate or a limit. An export holds its whole driving side on the coordinator, or on its disk.
-- A share's result must fit one reply (25 MB with six shares on 2 GB heaps). If not, the coordinator does that share again itself.
-- Shares are not hedged. A paused node costs each divided join two seconds, and a slow one sets its pace.
+- A join is divided only if it ends the query, or an aggregate or a limit follows it. Under a full sort it is not.
+- A partial result must fit one reply (35 MB with six shares on 2 GB heaps). If not, the coordinator does that share again itself.
+  So it does with [joined rows](exports.md) that cannot come in stints: those of a left join, or of a share that has spilled.
+- A share is hedged only when its node falls silent. A slow node sets the pace.
 - A join that has spilled gives no row until it has read all its input, whatever the `LIMIT`.
 - Two big queries that run for minutes make later big ones wait, if memory is short or they are to be divided.
