@@ -26,8 +26,9 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
         int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
         return before(steps, rowByRow).orElseGet(() -> {
             int end = countWhile(steps, Split::isLocal);
-            for (int at = end; at < rowByRow && !multiplies(steps.get(at), hasHotKey); at++) {
-                if (dropsRows(steps, at) || (at == end && isLocal(steps.get(at)))) {
+            for (int at = end; at < rowByRow; at++) {
+                boolean pays = dropsRows(steps, at) || (at == end && isLocal(steps.get(at)));
+                if (pays && steps.subList(end, at + 1).stream().noneMatch(step -> multiplies(step, hasHotKey))) {
                     end = at + 1;
                 }
             }

@@ -93,7 +93,7 @@ final class ScanTask {
             Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
             return slices;
         }
-        if (heavy) {
+        if (heavy || fragment.aggregatesMany()) {
             return Slice.of(shards, cores.count());
         }
         if (!fragment.fragment().keys().isEmpty()) {
