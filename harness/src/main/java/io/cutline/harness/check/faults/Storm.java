@@ -1,6 +1,9 @@
 package io.cutline.harness.check.faults;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.check.probe.Probes;
 import io.cutline.harness.check.seen.Notebook;
+import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.Links.Condition;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.local.Rig;
@@ -16,6 +19,7 @@ import java.util.random.RandomGenerator;
 record Storm(Rig rig, Notebook notebook, RandomGenerator random) {
     private static final int LONGEST_GAP_MILLIS = 2_000;
     private static final int LONGEST_DELAY_MILLIS = 300;
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
     private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(1);
 
     private enum Blow {
@@ -35,8 +39,30 @@ record Storm(Rig rig, Notebook notebook, RandomGenerator random) {
             strike(Blow.values()[random.nextInt(Blow.values().length)], drain);
         }
         rig.links().heal();
-        cluster.awaitGreen();
+        cluster.nodes().forEach(node -> awaitGreenButForNewIndices(node.rest()));
         cluster.rest(0).delete(drain).require();
+    }
+
+    /** An index that is made while one of three nodes is drained has two copies, rightly, until that is undone. */
+    private void awaitGreenButForNewIndices(RestClient rest) {
+        long deadline = notebook.now() + PATIENCE.toNanos();
+        JsonNode health;
+        do {
+            health = rest.get("/_cluster/health?wait_for_status=green&timeout=1s")
+                    .json();
+            if (health.path("status").asText().equals("green") || onlyNewIndicesAreShort(health)) {
+                return;
+            }
+        } while (notebook.now() < deadline);
+        throw new IllegalStateException("not green %s after a storm: %s".formatted(PATIENCE, health));
+    }
+
+    private static boolean onlyNewIndicesAreShort(JsonNode health) {
+        List<String> problems =
+                health.path("problems").valueStream().map(JsonNode::asText).toList();
+        return !problems.isEmpty()
+                && problems.stream()
+                        .allMatch(text -> text.startsWith("[" + Probes.NEW) && text.endsWith("2 of 3 copies"));
     }
 
     private void strike(Blow blow, String drain) {

@@ -25,6 +25,10 @@ import java.util.stream.IntStream;
 public final class Probes {
     public static final String LEFT = "check_left";
     public static final String RIGHT = "check_right";
+
+    /** How the names begin of the indices that come and go. */
+    public static final String NEW = "check_new_";
+
     static final String IDLE = "check_idle";
     public static final List<String> INDICES = List.of(LEFT, RIGHT, IDLE);
 
@@ -87,7 +91,7 @@ public final class Probes {
     /** A name is used again whenever that is safe, so that anything kept of the index before would show. */
     private void keepMakingIndices(Reads reads, RandomGenerator random) {
         while (!notebook.isOver()) {
-            String index = "check_new_" + uniqueNumber();
+            String index = NEW + uniqueNumber();
             boolean free = true;
             while (free && !notebook.isOver()) {
                 free = new IndexLife(index, nodes, reads, notebook, random).live();
