@@ -30,7 +30,8 @@ the cost. It was not. On `standard` with 600,000 logged writes, 8 cores, all kin
 
 What remains is DuckDB's own scan and join on text keys. Coding the keys as integers would cut that, but the replay would
 no longer run the very SQL that the cluster ran, so I left it. The price: all 45,000 answers of a 150-second run take
-about 2.6 CPU-hours, so by default only `small` is checked in full.
+about 2.6 CPU-hours, so by default only `small` is checked in full. [Handwritten loops](fault-check.md) came later, for runs
+with faults.
 
 ## Writes of unknown outcome
 An id has one write in flight at most, and an id whose write got no clear reply is never written again. A `GET` after the

@@ -24,9 +24,21 @@ its own, which sends each pair's traffic through its own loopback address. The r
 partition: there TCP's acknowledgements are lost too, so the deaf node soon falls silent. Through the relay it goes on
 talking, and that found the third and fourth faults below, which the one-way partition on real machines did not show.
 
+**Loops beside DuckDB.** At 211 CPU-ms an answer, DuckDB replayed 1 to 3% of the joins of a run at full load. Integer keys, or
+one table for each cut, would still scan millions of rows for each answer, and were not built. `Loops` instead keeps every version
+on the heap, filed under its domain, and has a handwritten loop for each of the nine queries. On 8 cores, after 7 million writes,
+DuckDB replayed 896 joins in 30 s, and the loops all 106,200 in 88 s, loading included: at most 7 CPU-ms each. The price is that
+they do not run the SQL, and know only this workload. So DuckDB goes first, `LoopsTest` holds the two against each other, and an
+answer that either rejects is wrong.
+
+**New clients and faults only when asked for.** Adding a fault to the shuffle, or a client to every run, would have changed what
+the recorded seeds mean. For the same reason the probes turn the cache off unless `--cache` is given: they repeat four queries,
+and would otherwise have stopped testing scans.
+
 ## What it found
 
-`check` saw no wrong answer and no lost write. It saw four ways to be late, and a unit test run beside it lost writes.
+At first `check` saw no wrong answer and no lost write. It saw four ways to be late, and a unit test run beside it lost writes.
+The last three findings came when the gaps in its own list were closed.
 
 **1. Handing leaders back starved the cuts** (promise 4, seed 1: p99 of 1,562 ms on a green cluster, on a busy machine). After a
 restart each node handed back one group a second, to spare the writes. But a cut needs every group at one instant, and a
@@ -56,8 +68,30 @@ which is why `check` never met it. Creating an index now waits until the founder
 failure's message and the code, and there is no test that forces the race. It remains true that an index created while
 fewer than three nodes are up starts with fewer copies, and is yellow.
 
+**6. A file that was damaged under a running node gave wrong answers** (promise 1, seed 61). Of 63 reads of a whole index,
+12 were wrong. The six that the report showed were of the orders, with the right number of rows. No join was wrong, and none of 16,488
+sources. We take it that the joins' columns were on the heap before the damage, so the usual load would not have shown it. Six flipped
+bytes, as in `corrupt-file`, seemed too few to be read, so this fault flips one in every file and then asks for every field.
+[rotting-files.md](rotting-files.md) has the fix (9af5c68), after which the same seed was clean.
+
+**7. An index made while a disk was full never got a leader** (seed 62). The full node's copy won the roll call, and Ratis's
+election thread then died storing the term. Nothing noticed, and the group was still without a leader three minutes after the
+space came back. Such a copy now fails and is reopened (9af5c68). It took the `schema` clients to show it: an old group
+needs no roll call for one full disk.
+
+**8. An answer older than `max_staleness`** (seed 66, twice: 31.4 and 31.7 s). Since 86851cc a node that is out of touch waits 2 s for a
+fresher cut. The limit was tested as of the query's arrival, and `age_ms` was taken after the wait. This is not fixed yet.
+
 ## What was wrong with the check
 
+- When a cluster did not recover, the record was judged while writes were still under way. With seed 62 a `GET` and a query had
+  seen a write in the last 0.1 s that the record lacked, which showed as three violations. The clients now finish first.
+- `rotting-files` at first damaged both copies of the node's name. The node then refuses to start and says what to do, which is right.
+- `add-node` failed twice for the check's own reasons: it gave the new node no transport port, and then a port that the
+  system also handed to outgoing connections (there from 16,384, so `--base-port` was needed).
+- A `storm` waited for green before it undid its drain. An index that the `schema` clients make meanwhile on three nodes has two
+  copies, rightly, so green never came. That wait now excuses this one problem of these indices; the wait after the drain is undone excuses none.
+- Five of the eight promises had no planted bug, only doctored records, which test the judge and not the clients.
 - The planted `trust-any-disk` broke ten promises on a busy machine, but not promise 7, for which it was planted: the two
   doubtful nodes were left alone for 3 s, and had not elected a leader yet. The spell now grows with the time that they take
   to start, and every later `GET` counts too (9214247).

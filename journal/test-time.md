@@ -1,0 +1,22 @@
+# How long the tests take
+
+`bin/test` took 19 min 40 s against an aim of 15, on 32 cores of which it used few. The tests on real processes were 12 of those
+minutes, and two classes 7: `FaultCheckTest` (213 s), which mostly waits for timeouts and restarts, and `StrainedTest` (191 s).
+Shortening either would weaken it.
+
+Maven's `-T` was not tried, since each module needs the one before. Building for the launcher beside Maven would save
+at most half a minute, and two first builds would download into one cache at once.
+
+So classes run side by side, in one JVM for every two cores and 6 GB, and at most four. A two-core machine runs as before. A
+cluster now holds the first port of its block, so that another cannot take the ports of a node that is down.
+
+| seconds | one JVM | four |
+| --- | --- | --- |
+| `shard` | 84 | 31 |
+| `cluster` | 170 | 68 |
+| `join` | 90 | 73 |
+| `acceptance` | 733 | 351 |
+| all of Maven | 1,180 | 638 |
+
+Each is one run, the second on a machine that was busy with other work, and with a few more tests. What remains in `acceptance`
+is `FaultCheckTest`, which starts late and takes as long as before.
