@@ -92,14 +92,26 @@ record RandomPlans(RandomGenerator random, List<String> indices) {
 
     /** Joins of scans under an aggregate or a limit: the shape that can be divided among nodes, if the kinds of join allow. */
     private Plan shrunkJoins(int joins) {
+        Plan joined = joins(joins);
+        return random.nextBoolean()
+                ? aggregate(joined)
+                : new Plan.Sort(joined, totalOrder(joined), count(3), count(12));
+    }
+
+    /** The shape that can be answered from a shortlist. */
+    Plan firstOfJoins(int joins) {
+        Plan joined = random.nextBoolean() ? joins(joins) : project(joins(joins));
+        return new Plan.Sort(
+                joined, totalOrder(joined), count(3), new Expr.Literal(Type.BIGINT, random.nextLong(1, 12)));
+    }
+
+    private Plan joins(int joins) {
         Plan joined = scan();
         for (int i = 0; i < joins; i++) {
             Plan other = plan(random.nextInt(8) == 0 ? 1 : 0);
             joined = random.nextBoolean() ? join(joined, other) : join(other, joined);
         }
-        return random.nextBoolean()
-                ? aggregate(joined)
-                : new Plan.Sort(joined, totalOrder(joined), count(3), count(12));
+        return joined;
     }
 
     private Plan scan() {

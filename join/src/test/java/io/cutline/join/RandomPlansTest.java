@@ -92,6 +92,25 @@ class RandomPlansTest {
         }
     }
 
+    /** Indices this small seldom repay a shortlist, unless keys must travel as filters. */
+    @Test
+    void theFirstRowsOfJoinsAreTheSameFromShortlists() throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS)) {
+            Reference reference = load(cluster, random, 65);
+            for (int i = 0; i < 4 * PLANS; i++) {
+                var keyTravel = i % 4 == 0 ? Engine.KeyTravel.AUTO : Engine.KeyTravel.FILTER;
+                Engine.Query query = cluster.query(random.firstOfJoins(1 + i % 3 / 2), cluster.cut(), keyTravel);
+                check(
+                        cluster.engine(random.any(TestCluster.NODES)),
+                        query,
+                        reference,
+                        "-Dseed=" + SEED + ", plan " + i);
+            }
+            cluster.awaitIdle();
+        }
+    }
+
     private static Reference load(TestCluster cluster, RandomPlans random, int cap) throws IOException {
         Map<String, List<List<Object>>> data = new HashMap<>();
         for (var size : SIZES.entrySet()) {
