@@ -16,11 +16,12 @@ public final class Supersessions {
 
     /**
      * Bits come first because they stay in the CPU's cache. A page lists the marks of 64 rows, each as its number and then the row's
-     * low six bits. Nothing is superseded at number 0, so 0 is a free place.
+     * low six bits. Nothing is superseded at number 0, so 0 is a free place. Most pages have no mark above a reader's
+     * number, which {@code highest} shows without fetching them.
      */
-    private record Marks(long[] bits, long[][] pages) {}
+    private record Marks(long[] bits, long[] highest, long[][] pages) {}
 
-    private volatile Marks marks = new Marks(new long[0], new long[0][]);
+    private volatile Marks marks = new Marks(new long[0], new long[0], new long[0][]);
     private int count;
 
     /** Takes a row and the number that superseded it. */
@@ -33,7 +34,10 @@ public final class Supersessions {
         Marks current = marks;
         if (page >= current.bits().length) {
             int pages = Math.max(page + 1, 2 * current.bits().length);
-            current = new Marks(Arrays.copyOf(current.bits(), pages), Arrays.copyOf(current.pages(), pages));
+            current = new Marks(
+                    Arrays.copyOf(current.bits(), pages),
+                    Arrays.copyOf(current.highest(), pages),
+                    Arrays.copyOf(current.pages(), pages));
             marks = current;
         }
         long[] known = current.pages()[page];
@@ -44,6 +48,9 @@ public final class Supersessions {
             PAGE.setRelease(current.pages(), page, known);
         }
         known[used] = at << 6 | (row & 63);
+        current.highest()[page] = Math.max(current.highest()[page], at);
+        // A reader that sees the bit must see that too.
+        VarHandle.releaseFence();
         current.bits()[page] |= 1L << row;
         count++;
     }
@@ -93,7 +100,8 @@ public final class Supersessions {
         if (page >= marks.bits().length || (marks.bits()[page] >>> row & 1) == 0) {
             return true;
         }
-        return numberOf(marks, row) > seqNo;
+        VarHandle.acquireFence();
+        return marks.highest()[page] > seqNo && numberOf(marks, row) > seqNo;
     }
 
     /** The highest number of all for a mark that has not arrived. */
