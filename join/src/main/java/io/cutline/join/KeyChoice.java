@@ -58,7 +58,10 @@ final class KeyChoice {
      * @param mostBytes of any one list
      */
     SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
-        shortestFirst().stream().skip(1).filter(key -> isIdle(key, cap)).forEach(offered::remove);
+        shortestFirst().stream()
+                .skip(1)
+                .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
+                .forEach(offered::remove);
         Set<Integer> unsent = new HashSet<>();
         for (Fragment.KeyFilter key : offered.keySet()) {
             if (!unsent.contains(key.table()) && prefersFilter(key, joinedOnWorkers.contains(key.table()))) {
@@ -86,11 +89,17 @@ final class KeyChoice {
                 .toList();
     }
 
-    /** A second long list that nearly every row passes saves nothing, and keeps shards from reading by the first alone. */
-    private boolean isIdle(Fragment.KeyFilter key, int cap) {
-        return travel == Engine.KeyTravel.AUTO
-                && offered.get(key).size() > Math.max(cap, ALWAYS_WORTH_SENDING)
-                && rowsPassing(key) > NEARLY_ALL * matches.applyAsDouble(scan.spec());
+    /**
+     * A second long list keeps shards from reading by the first alone. That is not repaid if nearly every row passes it, or if the
+     * first passes fewer, and workers drop the rest anyway when they join.
+     */
+    private boolean isIdle(Fragment.KeyFilter key, int cap, boolean joinedOnWorkers) {
+        if (travel != Engine.KeyTravel.AUTO || offered.get(key).size() <= Math.max(cap, ALWAYS_WORTH_SENDING)) {
+            return false;
+        }
+        double passing = rowsPassing(key);
+        return (joinedOnWorkers && passing > rowsPassing(shortestFirst().getFirst()))
+                || passing > NEARLY_ALL * matches.applyAsDouble(scan.spec());
     }
 
     private boolean prefersFilter(Fragment.KeyFilter key, boolean joinedOnWorkers) {

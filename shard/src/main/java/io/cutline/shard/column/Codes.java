@@ -119,6 +119,11 @@ public final class Codes {
         return dictionary;
     }
 
+    /** How many distinct values a column like this could have. It errs high. */
+    public double possibleValues() {
+        return dictionary != null ? dictionary.size() : Math.max(0, (double) max - min + 1);
+    }
+
     /** How many rows have a code of at most {@code code}, in a column whose codes rise. */
     public int countThrough(long code) {
         return code >= max ? size : countThrough(this::get, code < min ? 0 : size, code);

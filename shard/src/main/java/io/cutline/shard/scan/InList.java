@@ -53,6 +53,11 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
         }
 
         @Override
+        public double shareOfValues() {
+            return set.size() / codes.possibleValues();
+        }
+
+        @Override
         public long shortcutCost() {
             return Postings.lookUpCost(set.size());
         }

@@ -57,12 +57,7 @@ final class KeyedScan {
     private static double possibleValues(SharedField field, ShardReader sample) {
         List<Slice> slices = Slice.of(List.of(sample));
         Codes codes = slices.isEmpty() ? null : slices.getFirst().codes(field);
-        if (codes == null) {
-            return 0;
-        }
-        return codes.dictionary() != null
-                ? codes.dictionary().size()
-                : Math.max(0, (double) codes.max() - codes.min() + 1);
+        return codes == null ? 0 : codes.possibleValues();
     }
 
     InList keys() {

@@ -16,6 +16,11 @@ interface RowTest {
         return keep(rows, fill(from, to, rows));
     }
 
+    /** For a list, about what share of its column's values it names. 0 where it cannot tell. */
+    default double shareOfValues() {
+        return 0;
+    }
+
     /** Whether {@link #mayPass} can ever be false. */
     default boolean skipsBlocks() {
         return false;

@@ -30,15 +30,16 @@ final class SliceFilter {
     static SliceFilter bind(List<Condition> conditions, Slice slice) {
         RowTest[] tests = new RowTest[conditions.size()];
         int leader = tests.length == 0 ? -1 : 0;
+        double leadersShare = Double.POSITIVE_INFINITY;
         for (int i = 0; i < tests.length; i++) {
             tests[i] = conditions.get(i).bind(slice);
             if (tests[i] == null) {
                 return null;
             }
-            // Blocks outside a range are skipped, so it passes most of the rest. The longest list is likely a join's
-            // keys.
-            if (conditions.get(i).isList()) {
+            // Blocks outside a range are skipped, so it passes most of the rest.
+            if (conditions.get(i).isList() && tests[i].shareOfValues() <= leadersShare) {
                 leader = i;
+                leadersShare = tests[i].shareOfValues();
             }
         }
         return new SliceFilter(slice, tests, leader);
