@@ -34,9 +34,7 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
         if (joined) {
             for (IndexInfo index : state.indices().values()) {
                 Assignment.Opener opener = (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
-                index.groups().stream()
-                        .filter(group -> group.hosts().contains(self))
-                        .forEach(group -> copies.put(group.id(), new Assignment(group, opener)));
+                index.groupsOn(self).forEach(group -> copies.put(group.id(), new Assignment(group, opener)));
             }
         }
         return new Known(copies, joined);

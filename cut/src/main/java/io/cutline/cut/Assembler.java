@@ -7,7 +7,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -38,8 +37,6 @@ final class Assembler {
     /** Time for several probes after the instant, and for healthy followers to apply what the cut will hold. */
     private static final long ASK_AFTER_NANOS = Duration.ofMillis(200).toNanos();
 
-    private static final Duration ROUND_LIMIT = Duration.ofSeconds(4);
-
     /**
      * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
      * read a cut without an index cannot go back to an older cut with it, so leaving one out has a price too.
@@ -50,12 +47,13 @@ final class Assembler {
             Duration.ofMillis(500).toNanos();
 
     private final long term;
-    private final Transport transport;
+    private final Branches branches;
     private final Scheduler scheduler;
     private final Catalog catalog;
     private final Bulletin bulletin;
-    private final Map<String, ClockSamples> clocks = new HashMap<>();
+
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
+    private final Deque<Round> unasked = new ArrayDeque<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
     /** A node may come to lead the metadata before its own catalog has caught up with it. */
@@ -65,9 +63,9 @@ final class Assembler {
     private long ticks;
     private boolean posting;
 
-    Assembler(long term, Transport transport, Scheduler scheduler, Catalog catalog, Bulletin bulletin) {
+    Assembler(long term, Branches branches, Scheduler scheduler, Catalog catalog, Bulletin bulletin) {
         this.term = term;
-        this.transport = transport;
+        this.branches = branches;
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.bulletin = bulletin;
@@ -83,20 +81,14 @@ final class Assembler {
     void tick() {
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
-        rounds.removeIf(round -> now - round.instant() > ROUND_LIMIT.toNanos());
+        rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
         if (ticks++ % (PlantedBug.RARE_CUTS.isPlanted() ? 40 : 2) == 0) {
-            rounds.addLast(new Round(now));
+            unasked.addLast(new Round(now));
         }
-        clocks.keySet().retainAll(state.nodes().keySet());
-        CutCalls.Probe probe = new CutCalls.Probe(silentGroups(state, now), lostEpochs(state));
-        for (String node : state.nodes().keySet()) {
-            ClockSamples clock = clocks.computeIfAbsent(node, _ -> new ClockSamples());
-            probe(node, clock, probe);
-            for (Round round : rounds) {
-                if (now - round.instant() >= ASK_AFTER_NANOS && !round.asked().contains(node)) {
-                    clock.bracket(round.instant()).ifPresent(bracket -> ask(node, round, bracket));
-                }
-            }
+        List<String> nodes = List.copyOf(state.nodes().keySet());
+        branches.probe(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state)));
+        while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
+            ask(nodes, unasked.removeFirst());
         }
         publishNewest();
     }
@@ -128,29 +120,17 @@ final class Assembler {
         return groupHeardNanos.computeIfAbsent(group, _ -> scheduler.nanoTime() - PATIENCE_NANOS / 2);
     }
 
-    private void probe(String node, ClockSamples clock, CutCalls.Probe probe) {
-        long sent = scheduler.nanoTime();
-        transport.call(node, CutCalls.PROBE, probe, ROUND_LIMIT).thenAccept(reading -> {
-            long received = scheduler.nanoTime();
-            scheduler.execute(() -> clock.add(sent, received, reading));
-        });
-    }
-
-    private void ask(String node, Round round, CutCalls.Bracket bracket) {
-        round.asked().add(node);
+    private void ask(List<String> nodes, Round round) {
+        rounds.addLast(round);
         Ledger whenAsked = ledger;
-        transport
-                .call(node, CutCalls.ASK, bracket, ROUND_LIMIT)
-                .thenAcceptAsync(
-                        answers -> {
-                            endEpochsWithLosses(whenAsked, answers);
-                            round.add(answers);
-                            answers.groups()
-                                    .keySet()
-                                    .forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
-                            publishNewest();
-                        },
-                        scheduler);
+        branches.ask(nodes, round.instant(), round.instant(), answers -> {
+            if (!answers.groups().isEmpty()) {
+                endEpochsWithLosses(whenAsked, answers);
+                round.add(answers);
+                answers.groups().keySet().forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
+                publishNewest();
+            }
+        });
     }
 
     /** The next post stores the verdict, so it stands when new writes have hidden the loss. */
@@ -205,7 +185,8 @@ final class Assembler {
                         (_, failure) -> {
                             posting = false;
                             if (failure == null) {
-                                spread(cut, round.instant());
+                                branches.publish(
+                                        List.copyOf(catalog.state().nodes().keySet()), cut, round.instant());
                             }
                         },
                         scheduler);
@@ -216,12 +197,6 @@ final class Assembler {
             catalogCaughtUp = catalog.sync();
         }
         return catalogCaughtUp.state() == Future.State.SUCCESS ? full.prunedTo(catalog.state()) : full;
-    }
-
-    private void spread(Cut cut, long instant) {
-        clocks.forEach((node, clock) -> clock.lastBefore(instant)
-                .ifPresent(before ->
-                        transport.call(node, CutCalls.PUBLISH, new CutCalls.Publication(cut, before), ROUND_LIMIT)));
     }
 
     private static List<IndexInfo> openIndices(ClusterState state) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Recent probes of one node's clock, from which the assembler bounds what that clock read at an instant of its own.
+ * Recent probes of one node's clock, from which its parent in the tree bounds what that clock read at an instant.
  *
  * <p>The bounds hold if, between the probes on either side of the instant, the two clocks do not part by more than the
  * allowed drift and then come together again. A stall or a jump alone moves them only one way, so it is covered.
@@ -22,14 +22,14 @@ final class ClockSamples {
     private static final long LOOK_BACK_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long KEEP_NANOS = Duration.ofSeconds(6).toNanos();
 
-    /** The node read its clock at some moment from {@code sent} to {@code received}, by the assembler's. */
+    /** The node read its clock at some moment from {@code sent} to {@code received}, by the parent's. */
     private record Sample(long sent, long received, Reading reading) {
-        Bracket carriedTo(long instant) {
-            long drift = Math.max(Math.abs(instant - sent), Math.abs(instant - received)) / DRIFT_DIVISOR + 1;
+        Bracket carriedTo(long early, long late) {
+            long drift = Math.max(Math.abs(late - sent), Math.abs(early - received)) / DRIFT_DIVISOR + 1;
             return new Bracket(
                     reading.clock(),
-                    reading.nanos() + (instant - received) - drift,
-                    reading.nanos() + (instant - sent) + drift);
+                    reading.nanos() + (early - received) - drift,
+                    reading.nanos() + (late - sent) + drift);
         }
     }
 
@@ -42,18 +42,21 @@ final class ClockSamples {
         }
     }
 
-    /** Empty until there are probes on both sides of the instant, and if they disagree. */
-    Optional<Bracket> bracket(long instant) {
+    /**
+     * For an instant at which the parent's clock read from {@code early} to {@code late}. Empty until there are probes on
+     * both sides of that, and if they disagree.
+     */
+    Optional<Bracket> bracket(long early, long late) {
         Optional<Bracket> before = tightest(
-                instant, sample -> sample.received() < instant && instant - sample.received() < LOOK_BACK_NANOS);
-        Optional<Bracket> after = tightest(instant, sample -> sample.sent() > instant);
+                early, late, sample -> sample.received() < early && early - sample.received() < LOOK_BACK_NANOS);
+        Optional<Bracket> after = tightest(early, late, sample -> sample.sent() > late);
         return before.flatMap(first -> after.flatMap(second -> hull(first, second)));
     }
 
-    private Optional<Bracket> tightest(long instant, Predicate<Sample> side) {
+    private Optional<Bracket> tightest(long early, long late, Predicate<Sample> side) {
         return samples.stream()
                 .filter(side)
-                .map(sample -> sample.carriedTo(instant))
+                .map(sample -> sample.carriedTo(early, late))
                 .min(Comparator.comparingLong(bounds -> bounds.late() - bounds.early()));
     }
 

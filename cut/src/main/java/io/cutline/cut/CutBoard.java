@@ -110,9 +110,9 @@ final class CutBoard implements Cuts {
         review();
     }
 
-    void noteTroubles(CutCalls.Probe probe) {
-        silentGroupMillis = probe.silentGroupMillis();
-        lostEpochs = probe.lostEpochs();
+    void noteTroubles(CutCalls.Troubles troubles) {
+        silentGroupMillis = troubles.silentGroupMillis();
+        lostEpochs = troubles.lostEpochs();
     }
 
     /** Not even an old cut of such an index can be read, as its numbers may by now name other writes. */

@@ -1,29 +1,35 @@
 package io.cutline.cut;
 
 import io.cutline.core.rpc.Rpc;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 
 /** The calls by which cuts are assembled, spread and kept readable. */
 final class CutCalls {
+    static final Duration ROUND_LIMIT = Duration.ofSeconds(4);
+
     static final Rpc<Probe, Reading> PROBE = Rpc.of("cut.probe", Rpc.Lane.CONTROL, Probe.class, Reading.class);
     static final Rpc<Bracket, Answers> ASK = Rpc.of("cut.ask", Rpc.Lane.CONTROL, Bracket.class, Answers.class);
+    static final Rpc<Question, Answers> ASK_BRANCH =
+            Rpc.of("cut.askBranch", Rpc.Lane.CONTROL, Question.class, Answers.class);
     static final Rpc<Publication, Rpc.Empty> PUBLISH =
             Rpc.of("cut.publish", Rpc.Lane.CONTROL, Publication.class, Rpc.Empty.class);
     static final Rpc<Retain, Rpc.Empty> RETAIN = Rpc.of("cut.retain", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
 
-    /** The same, for numbers that something other than a running query needs. */
-    static final Rpc<Retain, Rpc.Empty> KEEP = Rpc.of("cut.keep", Rpc.Lane.WRITE, Retain.class, Rpc.Empty.class);
-
     private CutCalls() {}
 
+    /** Asks for a clock reading. The receiver then probes the nodes {@code below} it. */
+    record Probe(Troubles troubles, List<String> below) {}
+
     /**
-     * Asks for a clock reading.
+     * What keeps cuts from coming.
      *
      * @param silentGroupMillis the groups that are holding cuts up, and for how long they have
      * @param lostEpochs by index, an epoch that can have no more cuts since some of its writes are gone
      */
-    record Probe(Map<UUID, Long> silentGroupMillis, Map<UUID, Integer> lostEpochs) {}
+    record Troubles(Map<UUID, Long> silentGroupMillis, Map<UUID, Integer> lostEpochs) {}
 
     /** {@code clock} is drawn at random when a process starts, since a restart is a new clock. */
     record Reading(long clock, long nanos) {}
@@ -31,12 +37,15 @@ final class CutCalls {
     /** At the instant in question, that clock read from {@code early} to {@code late}. */
     record Bracket(long clock, long early, long late) {}
 
+    /** For the receiver, and through it for the nodes {@code below}. */
+    record Question(Bracket bracket, List<String> below) {}
+
     /** By group, the numbers that one node vouches for, and the newest that it has. */
     record Answers(Map<UUID, Cut.Numbers> groups, Map<UUID, Cut.Numbers> newest) {}
 
     /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
-    record Publication(Cut cut, Reading before) {}
+    record Publication(Cut cut, Reading before, List<String> below) {}
 
-    /** By index, the oldest numbers that the sender's queries still read. */
-    record Retain(Map<UUID, Cut.Numbers> indices) {}
+    /** By index, the oldest numbers that are still needed. The receiver passes them on for {@code hops} more hops. */
+    record Retain(String purpose, Map<UUID, Cut.Numbers> indices, int hops) {}
 }

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** One node's part in cuts. It answers the assembler, is the assembler while it leads the metadata, and serves queries. */
@@ -34,6 +36,7 @@ public final class CutService implements Cuts {
     private final Timelines timelines;
     private final CutBoard board;
     private final Retention retention;
+    private final Branches branches;
     private final long clock;
     private Optional<Assembler> assembler = Optional.empty();
 
@@ -45,45 +48,63 @@ public final class CutService implements Cuts {
             Timelines timelines,
             LocalShards shards,
             RandomGenerator random) {
+        this(transport, scheduler, catalog, bulletin, timelines, shards, random, Tree.DEFAULT);
+    }
+
+    CutService(
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            Bulletin bulletin,
+            Timelines timelines,
+            LocalShards shards,
+            RandomGenerator random,
+            Tree tree) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.bulletin = bulletin;
         this.timelines = PlantedBug.NEWEST_READERS.isPlanted() ? asOfLastRefresh(timelines) : timelines;
         this.board = new CutBoard(scheduler, catalog);
-        this.retention = new Retention(transport, scheduler, catalog, shards, board);
+        this.retention = new Retention(transport, scheduler, catalog, shards, board, tree);
+        this.branches = new Branches(transport, scheduler, catalog, tree, this::relay);
         this.clock = random.nextLong();
     }
 
     /** Runs until the scheduler stops. */
     public void start() {
         transport.serve(CutCalls.PROBE, (_, probe) -> {
-            board.noteTroubles(probe);
+            board.noteTroubles(probe.troubles());
+            if (!probe.below().isEmpty()) {
+                scheduler.execute(() -> branches.probe(probe.below(), probe.troubles()));
+            }
             return CompletableFuture.completedFuture(new CutCalls.Reading(clock, scheduler.nanoTime()));
         });
         transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
         transport.serve(CutCalls.PUBLISH, (_, published) -> {
             if (published.before().clock() == clock) {
-                scheduler.execute(() -> board.add(
-                        new DatedCut(published.cut(), published.before().nanos())));
+                scheduler.execute(() -> {
+                    branches.publish(
+                            published.below(),
+                            published.cut(),
+                            published.before().nanos());
+                    board.add(new DatedCut(published.cut(), published.before().nanos()));
+                });
             }
             return DONE;
         });
         transport.serve(CutCalls.RETAIN, (from, retain) -> {
-            scheduler.execute(() -> retention.lease("queries on " + from, retain));
+            scheduler.execute(() -> retention.hear(from, retain));
             return DONE;
         });
-        transport.serve(CutCalls.KEEP, (from, retain) -> {
-            scheduler.execute(() -> retention.lease("caches on " + from, retain));
-            return DONE;
-        });
+
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(Retention.RENEW_EVERY, retention::renew);
     }
 
     /** Keeps these numbers readable on every copy for some seconds, in place of those that this node last gave here. */
     public void keep(Map<UUID, Cut.Numbers> numbers) {
-        retention.send(CutCalls.KEEP, new CutCalls.Retain(numbers));
+        scheduler.execute(() -> retention.hold("caches", numbers));
     }
 
     private void tick() {
@@ -92,9 +113,19 @@ public final class CutService implements Cuts {
         if (leading.isEmpty()) {
             assembler = Optional.empty();
         } else if (assembler.isEmpty() || assembler.get().term() != leading.getAsLong()) {
-            assembler = Optional.of(new Assembler(leading.getAsLong(), transport, scheduler, catalog, bulletin));
+            assembler = Optional.of(new Assembler(leading.getAsLong(), branches, scheduler, catalog, bulletin));
         }
         assembler.ifPresent(Assembler::tick);
+    }
+
+    private CompletableFuture<Void> relay(CutCalls.Question question, Consumer<CutCalls.Answers> answers) {
+        CutCalls.Bracket bracket = question.bracket();
+        if (bracket.clock() != clock) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.allOf(
+                answer(bracket).thenAcceptAsync(answers, scheduler),
+                branches.ask(question.below(), bracket.early(), bracket.late(), answers));
     }
 
     private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {
@@ -103,7 +134,7 @@ public final class CutService implements Cuts {
         List<CompletableFuture<Void>> groups = new ArrayList<>();
         if (bracket.clock() == clock) {
             for (IndexInfo index : catalog.state().indices().values()) {
-                for (GroupInfo group : index.groups()) {
+                for (GroupInfo group : index.groupsOn(transport.self())) {
                     groups.add(timelines
                             .committedAt(group.id(), bracket.early(), bracket.late())
                             .thenAccept(answer -> answer.ifPresent(numbers -> {

@@ -3,15 +3,13 @@ package io.cutline.cut;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 
 /** One attempt at a cut: an instant, and what the groups' leaders have said of it so far. */
 final class Round {
     private final long instant;
-    private final Set<String> asked = new HashSet<>();
+
     private final Map<UUID, Cut.Numbers> byGroup = new HashMap<>();
 
     Round(long instant) {
@@ -21,10 +19,6 @@ final class Round {
     /** By the assembler's clock. */
     long instant() {
         return instant;
-    }
-
-    Set<String> asked() {
-        return asked;
     }
 
     void add(CutCalls.Answers answers) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Short stories of what a query is given, in simulated time. Index a is led by n2 and n3, index b by n4, and cuts by n0. */
 class CutServiceTest {
-    private final CutWorld world = new CutWorld(1, CutWorld.Bug.NONE);
+    private final CutWorld world = new CutWorld(1, CutWorld.Bug.NONE, CutWorld.Shape.FLAT);
 
     @BeforeEach
     void settle() {

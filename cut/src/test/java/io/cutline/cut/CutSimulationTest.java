@@ -25,20 +25,31 @@ class CutSimulationTest {
     void noCutIsTornOrBackwardsOrStalerThanItSays() {
         Seeds.run(
                 2000,
-                seed -> assertThat(new Story(seed, CutWorld.Bug.NONE).run()).isEmpty());
+                seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, CutWorld.Shape.FLAT).run())
+                        .isEmpty());
+    }
+
+    @Test
+    void norIsAnyThatCameThroughRelays() {
+        Seeds.run(
+                500,
+                seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, CutWorld.Shape.DEEP).run())
+                        .isEmpty());
     }
 
     @ParameterizedTest
     @CsvSource({"NO_REFUSAL_CHECK,torn", "NO_LEADERSHIP_CHECK,torn", "NEWEST_READERS,torn", "LEDGER_FORGOTTEN,backwards"
     })
     void catchesAPlantedBug(CutWorld.Bug bug, String symptom) {
-        long caught = LongStream.range(0, 100)
-                .parallel()
-                .filter(seed ->
-                        new Story(seed, bug).run().stream().anyMatch(violation -> violation.startsWith(symptom)))
-                .count();
-        System.out.println(bug + " was caught by " + caught + " of 100 seeds");
-        assertThat(caught).isPositive();
+        for (CutWorld.Shape shape : List.of(CutWorld.Shape.FLAT, CutWorld.Shape.DEEP)) {
+            long caught = LongStream.range(0, 100)
+                    .parallel()
+                    .filter(seed -> new Story(seed, bug, shape)
+                            .run().stream().anyMatch(violation -> violation.startsWith(symptom)))
+                    .count();
+            System.out.println(bug + " was caught by " + caught + " of 100 seeds on " + shape.nodes() + " nodes");
+            assertThat(caught).isPositive();
+        }
     }
 
     /** One seed: writes and queries through a storm of faults, then calm, in which cuts must resume. */
@@ -49,8 +60,8 @@ class CutSimulationTest {
         private final boolean clockFault;
         private boolean stormy = true;
 
-        Story(long seed, CutWorld.Bug bug) {
-            world = new CutWorld(seed, bug);
+        Story(long seed, CutWorld.Bug bug, CutWorld.Shape shape) {
+            world = new CutWorld(seed, bug, shape);
             sim = world.sim;
             judge = new CutJudge(world);
             clockFault = sim.random().nextBoolean();
@@ -67,7 +78,7 @@ class CutSimulationTest {
             sim.run(FAULTY);
             calm();
             sim.run(RECOVERY);
-            List<CompletableFuture<CutLease>> after = CutWorld.NODES.stream()
+            List<CompletableFuture<CutLease>> after = world.nodes.stream()
                     .map(node -> world.cuts(node).acquire(world.wanted(false, "a", "b")))
                     .toList();
             if (!after.stream().allMatch(lease -> lease.isDone() && lease.join().ageMillis() < 1500)) {
@@ -77,7 +88,7 @@ class CutSimulationTest {
         }
 
         private void query() {
-            String node = world.pick(CutWorld.NODES);
+            String node = world.pick(world.nodes);
             if (world.node(node).isRunning()) {
                 boolean latest = sim.random().nextInt(4) == 0;
                 long beganNanos = sim.nowNanos();
@@ -97,7 +108,7 @@ class CutSimulationTest {
             if (!stormy) {
                 return;
             }
-            String name = world.pick(CutWorld.NODES);
+            String name = world.pick(world.nodes);
             SimNode node = world.node(name);
             switch (sim.random().nextInt(10)) {
                 case 0 -> {
@@ -108,8 +119,8 @@ class CutSimulationTest {
                     node.crash();
                     sim.after(upTo(Duration.ofSeconds(1)), () -> restartIfDown(name));
                 }
-                case 2 -> sim.network().isolate(name, CutWorld.NODES);
-                case 3 -> sim.network().block(name, world.pick(CutWorld.NODES));
+                case 2 -> sim.network().isolate(name, world.nodes);
+                case 3 -> sim.network().block(name, world.pick(world.nodes));
                 case 4 -> sim.network().loseMessages(sim.random().nextDouble(0.1));
                 case 5 -> sim.network().delayMessages(sim.random().nextDouble(), upTo(Duration.ofMillis(60)));
                 case 6 -> sim.network().slowDown(name, upTo(Duration.ofMillis(200)));
@@ -118,7 +129,7 @@ class CutSimulationTest {
         }
 
         private void upsetAClock() {
-            SimClock clock = world.node(world.pick(CutWorld.NODES)).clock();
+            SimClock clock = world.node(world.pick(world.nodes)).clock();
             Duration amount =
                     upTo(world.pick(List.of(Duration.ofMillis(3), Duration.ofMillis(50), Duration.ofSeconds(2))));
             if (sim.random().nextBoolean()) {
@@ -143,8 +154,8 @@ class CutSimulationTest {
         private void calm() {
             stormy = false;
             sim.network().heal();
-            CutWorld.NODES.forEach(name -> world.node(name).resume());
-            CutWorld.NODES.forEach(this::restartIfDown);
+            world.nodes.forEach(name -> world.node(name).resume());
+            world.nodes.forEach(this::restartIfDown);
             for (ModelLog<?> log : world.logs()) {
                 log.elect(log.members().get(0), log.members().get(1));
                 log.elect(log.members().get(0), log.members().get(2));

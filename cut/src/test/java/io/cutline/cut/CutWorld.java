@@ -1,9 +1,11 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
@@ -26,11 +28,18 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Five simulated nodes that run the real timelines and cut service over model logs, with writers and readers. */
+/** Simulated nodes that run the real timelines and cut service over model logs, with writers and readers. */
 final class CutWorld {
-    static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
+    /** Each of a group's numbers stands for three nodes in a row, from that one on. */
+    record Shape(int nodes, Tree tree, int[] groupsOfA, int[] groupsOfB) {
+        static final Shape FLAT = new Shape(5, Tree.DEFAULT, new int[] {0, 1}, new int[] {2});
+
+        /** Three levels, with leaders at each. */
+        static final Shape DEEP = new Shape(10, new Tree(2), new int[] {0, 2}, new int[] {4, 6});
+    }
 
     enum Bug {
         NONE,
@@ -56,6 +65,7 @@ final class CutWorld {
     private record Replica(ModelLog<Write>.Copy raft, Timeline timeline, List<Timeline.Note> notes) {}
 
     final Simulation sim;
+    final List<String> nodes;
     final List<Group> groups = new ArrayList<>();
     final ModelLog<byte[]> metadata;
     ClusterState state;
@@ -63,18 +73,28 @@ final class CutWorld {
     /** By node, a state that it shows in place of the true one. */
     final Map<String, ClusterState> laggingStates = new HashMap<>();
 
+    /** By node, its shards, where a test has any. */
+    final Map<String, LocalShards> shards = new HashMap<>();
+
     private final Bug bug;
+    private final Tree tree;
     private final Map<String, CutService> services = new HashMap<>();
     private final Map<String, Map<UUID, Replica>> replicas = new HashMap<>();
 
-    CutWorld(long seed, Bug bug) {
+    CutWorld(long seed, Bug bug, Shape shape) {
         this.sim = new Simulation(seed);
         this.bug = bug;
-        this.metadata = new ModelLog<>(sim, NODES.subList(0, 3));
-        Map<String, NodeInfo> nodes = new TreeMap<>();
-        NODES.forEach(name -> nodes.put(name, new NodeInfo(name, "", "", "", true, false)));
-        state = new ClusterState(1, nodes, new TreeMap<>(Map.of("a", index("a", 0, 1), "b", index("b", 2))));
-        NODES.forEach(this::start);
+        this.tree = shape.tree();
+        this.nodes = IntStream.range(0, shape.nodes())
+                .mapToObj(i -> "n" + i)
+                .sorted()
+                .toList();
+        this.metadata = new ModelLog<>(sim, nodes.subList(0, 3));
+        Map<String, NodeInfo> infos = new TreeMap<>();
+        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", true, false)));
+        state = new ClusterState(
+                1, infos, Map.of("a", index("a", shape.groupsOfA()), "b", index("b", shape.groupsOfB())));
+        nodes.forEach(this::start);
         logs().forEach(log -> log.elect(log.members().get(0), log.members().get(1)));
     }
 
@@ -82,7 +102,7 @@ final class CutWorld {
         UUID uuid = new UUID(0, sim.random().nextLong());
         List<GroupInfo> infos = new ArrayList<>();
         for (int first : firstNodes) {
-            List<String> members = List.of(NODES.get(first + 2), NODES.get(first + 1), NODES.get(first));
+            List<String> members = List.of(nodes.get(first + 2), nodes.get(first + 1), nodes.get(first));
             groups.add(
                     new Group(new UUID(1, sim.random().nextLong()), uuid, infos.size(), new ModelLog<>(sim, members)));
             infos.add(new GroupInfo(groups.getLast().id(), infos.size(), 1, members, members));
@@ -107,7 +127,9 @@ final class CutWorld {
         SimNode node = sim.start(name);
         node.clock().runAt(1 + sim.random().nextDouble(-90e-6, 90e-6));
         Map<UUID, Replica> local = new HashMap<>();
-        for (Group group : groups) {
+        for (Group group : groups.stream()
+                .filter(each -> each.log().members().contains(name))
+                .toList()) {
             Timeline timeline = new Timeline(node);
             List<Timeline.Note> notes = new ArrayList<>();
             timeline.committed(new long[] {-1});
@@ -125,8 +147,10 @@ final class CutWorld {
                 catalog(name),
                 bulletin(metadata.open(node, _ -> {})),
                 timelines(local),
-                (_, _, _) -> Optional.empty(),
-                sim.random());
+                (index, epoch, shard) ->
+                        shards.getOrDefault(name, (_, _, _) -> Optional.empty()).shard(index, epoch, shard),
+                sim.random(),
+                tree);
         services.put(name, service);
         service.start();
     }

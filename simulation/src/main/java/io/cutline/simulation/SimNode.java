@@ -8,9 +8,11 @@ import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -27,6 +29,8 @@ public final class SimNode implements Scheduler, Transport {
     private final SimClock clock;
     private final Map<String, Handler<?, ?>> handlers = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
+    private final Set<String> peers = new HashSet<>();
+    private long calls;
     private State state = State.RUNNING;
 
     SimNode(Simulation simulation, String name) {
@@ -37,6 +41,23 @@ public final class SimNode implements Scheduler, Transport {
 
     public SimClock clock() {
         return clock;
+    }
+
+    /** How many calls this process has made or handled. */
+    public long calls() {
+        return calls;
+    }
+
+    /** The other nodes that it has called, or been called by. */
+    public Set<String> peers() {
+        return Set.copyOf(peers);
+    }
+
+    private void count(String peer) {
+        calls++;
+        if (!peer.equals(name)) {
+            peers.add(peer);
+        }
     }
 
     public boolean isRunning() {
@@ -104,6 +125,7 @@ public final class SimNode implements Scheduler, Transport {
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
+        count(node);
         byte[] encoded = rpc.request().encode(request);
         Timer timer = schedule(timeout, () -> reply.completeExceptionally(new NoReply(node, "timed out")));
         reply.whenComplete((_, _) -> timer.cancel());
@@ -119,6 +141,7 @@ public final class SimNode implements Scheduler, Transport {
     }
 
     private <Q, R> void handle(SimNode caller, Rpc<Q, R> rpc, byte[] request, CompletableFuture<R> reply) {
+        count(caller.name);
         @SuppressWarnings("unchecked")
         Handler<Q, R> handler = (Handler<Q, R>) handlers.get(rpc.name());
         if (handler == null) {

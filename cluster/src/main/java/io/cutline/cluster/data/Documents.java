@@ -2,6 +2,8 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.relay.Relays;
+import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -32,7 +34,12 @@ public final class Documents {
     private final LeaderCall.Context context;
 
     public Documents(Transport transport, Scheduler scheduler, Catalog catalog) {
-        context = new LeaderCall.Context(transport, scheduler, catalog, new Leaders(transport, scheduler));
+        this(transport, scheduler, catalog, Tree.DEFAULT);
+    }
+
+    Documents(Transport transport, Scheduler scheduler, Catalog catalog, Tree tree) {
+        Relays relays = new Relays(transport, scheduler, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
+        context = new LeaderCall.Context(relays, scheduler, catalog, new Leaders(relays, scheduler));
     }
 
     /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */

@@ -2,13 +2,13 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.Leaders.Leader;
+import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +29,7 @@ final class LeaderCall {
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
 
     /** What all calls from one node share. */
-    record Context(Transport transport, Scheduler scheduler, Catalog catalog, Leaders leaders) {}
+    record Context(Relays relays, Scheduler scheduler, Catalog catalog, Leaders leaders) {}
 
     private final Context context;
     private final IndexInfo index;
@@ -84,8 +84,7 @@ final class LeaderCall {
     private void send(Leader leader) {
         long afterIndex = unansweredAfter.orElse(leader.appliedIndex());
         GroupCalls.Request request = new GroupCalls.Request(group.id(), leader.term(), afterIndex, operation);
-        CompletableFuture<Reply> call =
-                context.transport().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
+        CompletableFuture<Reply> call = context.relays().call(leader.node(), GroupCalls.REQUEST, request, timeLeft());
         watch(leader, call);
         call.whenCompleteAsync(
                 (reply, failure) -> {
@@ -157,11 +156,12 @@ final class LeaderCall {
 
     /** The group as the newest metadata has it, since its copies may move during the call. */
     private Optional<GroupInfo> placement() {
-        return context.catalog().state().index(index.name()).stream()
-                .filter(now -> now.epoch() == index.epoch())
-                .flatMap(now -> now.groups().stream())
-                .filter(now -> now.id().equals(group.id()))
-                .findFirst();
+        return context.catalog()
+                .state()
+                .index(index.name())
+                .filter(now -> now.uuid().equals(index.uuid()) && now.epoch() == index.epoch())
+                .map(now -> now.groupOf(group.firstShard()))
+                .filter(now -> now.id().equals(group.id()));
     }
 
     private Duration timeLeft() {

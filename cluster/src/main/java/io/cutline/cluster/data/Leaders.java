@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,16 +17,19 @@ final class Leaders {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
+    /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
+    private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
+
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
 
-    private final Transport transport;
+    private final Relays relays;
     private final Scheduler scheduler;
     private final Map<UUID, Leader> known = new HashMap<>();
-    private final Map<UUID, Long> polledAtNanos = new HashMap<>();
+    private final Map<UUID, Long> nextPollNanos = new HashMap<>();
 
-    Leaders(Transport transport, Scheduler scheduler) {
-        this.transport = transport;
+    Leaders(Relays relays, Scheduler scheduler) {
+        this.relays = relays;
         this.scheduler = scheduler;
     }
 
@@ -45,15 +48,15 @@ final class Leaders {
     /** Asks every copy whether it leads, unless that was done a moment ago. */
     void poll(GroupInfo group) {
         long now = scheduler.nanoTime();
-        polledAtNanos.values().removeIf(then -> now - then > POLL_GAP_NANOS);
-        if (polledAtNanos.putIfAbsent(group.id(), now) != null) {
+        if (now - nextPollNanos.getOrDefault(group.id(), now) < 0) {
             return;
         }
+        nextPollNanos.put(group.id(), now + UNANSWERED_GAP_NANOS);
         for (String node : group.hosts()) {
-            transport
-                    .call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
+            relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {
+                                nextPollNanos.put(group.id(), now + POLL_GAP_NANOS);
                                 if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
                                     heard(group.id(), new Leader(node, term, appliedIndex));
                                 }

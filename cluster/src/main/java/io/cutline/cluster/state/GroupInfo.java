@@ -45,6 +45,11 @@ public record GroupInfo(
         return shard >= firstShard && shard < firstShard + shardCount;
     }
 
+    /** Whether the node is one of the {@link #hosts}. */
+    public boolean isOn(String node) {
+        return members.contains(node) || target.contains(node) || abandoned.contains(node);
+    }
+
     /** Every node that may have a copy now. */
     public List<String> hosts() {
         return Stream.of(members, target, abandoned)

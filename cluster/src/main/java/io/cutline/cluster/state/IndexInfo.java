@@ -43,10 +43,22 @@ public record IndexInfo(
         return new IndexInfo(name, uuid, epoch + 1, open, settings, mapping, groups);
     }
 
+    public List<GroupInfo> groupsOn(String node) {
+        return groups.stream().filter(group -> group.isOn(node)).toList();
+    }
+
+    /** The groups are in the order of their shards. */
     public GroupInfo groupOf(int shard) {
-        for (GroupInfo group : groups) {
+        int low = 0;
+        for (int high = groups.size() - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            GroupInfo group = groups.get(middle);
             if (group.holds(shard)) {
                 return group;
+            } else if (shard < group.firstShard()) {
+                high = middle - 1;
+            } else {
+                low = middle + 1;
             }
         }
         throw new IllegalArgumentException("index %s has no shard %d".formatted(name, shard));

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftCopy;
-import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
@@ -35,6 +36,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,7 +53,7 @@ class ResendSimulationTest {
 
     @Test
     void aWriteIsAppliedAtMostOnceAndItsAnswerIsTrue() {
-        Seeds.run(200, 500, seed -> new Story(seed, true).run());
+        Seeds.run(200, 500, seed -> new Story(seed, true, List.of()).run());
     }
 
     @Test
@@ -58,7 +61,18 @@ class ResendSimulationTest {
         Seeds.run(
                 200,
                 500,
-                seed -> assertThat(new Story(seed, false).run()).allMatch(WriteResult.Applied.class::isInstance));
+                seed -> assertThat(new Story(seed, false, List.of()).run())
+                        .allMatch(WriteResult.Applied.class::isInstance));
+    }
+
+    /** With two nodes a side the grid is a cube, and the copies are up to three hops from the client. */
+    @Test
+    void everyWriteGetsThroughOnceThoughItsRelaysFail() {
+        Seeds.run(
+                100,
+                500,
+                seed -> assertThat(new Story(seed, false, List.of("d0", "d1", "d2", "d3")).run())
+                        .allMatch(WriteResult.Applied.class::isInstance));
     }
 
     private final class Story {
@@ -66,6 +80,8 @@ class ResendSimulationTest {
 
         private final long seed;
         private final boolean restarts;
+        private final List<String> relays;
+        private final ClusterState state;
         private final Simulation sim;
         private final ModelLog<Logged> log;
         private final Documents documents;
@@ -74,29 +90,25 @@ class ResendSimulationTest {
         private final Map<String, CompletableFuture<WriteResult>> answers = new LinkedHashMap<>();
         private final List<CompletableFuture<Lookup>> readsOfAcknowledged = new ArrayList<>();
 
-        Story(long seed, boolean restarts) {
+        Story(long seed, boolean restarts, List<String> relays) {
+            this.relays = relays;
+            Map<String, NodeInfo> nodes = Stream.of(List.of("client"), relays, MEMBERS)
+                    .flatMap(List::stream)
+                    .filter(_ -> !relays.isEmpty())
+                    .collect(Collectors.toMap(name -> name, name -> new NodeInfo(name, "", "", "", true, false)));
+            state = new ClusterState(1, nodes, Map.of("i", INDEX));
             this.seed = seed;
             this.restarts = restarts;
             sim = new Simulation(seed);
             log = new ModelLog<>(sim, MEMBERS);
             MEMBERS.forEach(this::start);
             log.elect("n0", "n1");
-            ClusterState state = new ClusterState(1, Map.of(), Map.of("i", INDEX));
-            documents = documentsOn(sim.start("client"), state);
+            relays.forEach(name -> documentsOn(sim.start(name)));
+            documents = documentsOn(sim.start("client"));
         }
 
-        private static Documents documentsOn(SimNode node, ClusterState state) {
-            return new Documents(node, node, new Catalog() {
-                @Override
-                public ClusterState state() {
-                    return state;
-                }
-
-                @Override
-                public CompletableFuture<ClusterState> sync() {
-                    return CompletableFuture.completedFuture(state);
-                }
-            });
+        private Documents documentsOn(SimNode node) {
+            return new Documents(node, node, new FixedCatalog(state), new Tree(2));
         }
 
         Collection<WriteResult> run() {
@@ -104,6 +116,9 @@ class ResendSimulationTest {
                 write("doc" + step);
                 if (sim.random().nextInt(10) == 0) {
                     fault();
+                }
+                if (!relays.isEmpty() && sim.random().nextInt(40) == 0) {
+                    failARelay();
                 }
                 sim.run(Duration.ofMillis(sim.random().nextInt(20)));
             }
@@ -139,11 +154,25 @@ class ResendSimulationTest {
             answer.thenAccept(result -> {
                 if (result instanceof WriteResult.Applied && sim.random().nextInt(4) == 0) {
                     // A new node knows no leader, so it may well ask a deposed one.
-                    ClusterState state = new ClusterState(1, Map.of(), Map.of("i", INDEX));
+
                     readsOfAcknowledged.add(
-                            documentsOn(sim.start("reader of " + id), state).get(INDEX, id));
+                            documentsOn(sim.start("reader of " + id)).get(INDEX, id));
                 }
             });
+        }
+
+        private void failARelay() {
+            String name = relays.get(sim.random().nextInt(relays.size()));
+            SimNode node = sim.node(name).orElseThrow();
+            switch (sim.random().nextInt(4)) {
+                case 0 -> node.crash();
+                case 1 -> {
+                    node.pause();
+                    sim.after(Duration.ofMillis(sim.random().nextInt(4000)), node::resume);
+                }
+                case 2 -> sim.network().block(name, "client");
+                default -> documentsOn(sim.start(name));
+            }
         }
 
         private void fault() {
@@ -182,6 +211,7 @@ class ResendSimulationTest {
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(
                         led, machine, timeline, new WriteAdmission(data), InstantSource.fixed(Instant.EPOCH));
+                documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));
             });

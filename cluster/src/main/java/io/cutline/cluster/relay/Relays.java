@@ -1,0 +1,163 @@
+package io.cutline.cluster.relay;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.CutlineException;
+import io.cutline.core.rpc.NoReply;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Carries calls across the {@link Grid}, so that a node which calls hundreds of others sends a few messages, to its
+ * neighbours. Calls that take the same hop at about the same time travel together, and each is answered by itself.
+ *
+ * <p>A call is delivered at most once, since no relay tries again. A relay that fails takes its calls with it, and is
+ * avoided until it answers a ping. Used only on the scheduler's thread.
+ */
+public final class Relays {
+    /** How long a call waits for others to travel with. */
+    private static final Duration GATHER = Duration.ofMillis(1);
+
+    private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+    /** Pings go round the neighbours. They also keep the paths warm, as some networks are slow to find a cold one. */
+    private static final Duration PING_EVERY = Duration.ofMillis(400);
+
+    /** {@code hops} is how many more relays it may pass: nodes with different lists could send it in circles. */
+    record Parcel(String to, String rpc, byte[] request, long timeoutMillis, int hops) {}
+
+    record Load(List<Parcel> parcels) {}
+
+    sealed interface Fate {}
+
+    record Answered(byte[] reply) implements Fate {}
+
+    record Lost(String reason) implements Fate {}
+
+    record Receipt(int place, Fate fate) {}
+
+    private record Waiting(Parcel parcel, CompletableFuture<Fate> fate) {}
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Tree tree;
+    private final Map<String, Rpc<?, ?>> rpcs = new HashMap<>();
+    private final Trickle<Load, Receipt> carriage;
+    private final Map<String, List<Waiting>> byHop = new HashMap<>();
+    private final Set<String> suspects = new HashSet<>();
+    private long gridVersion = -1;
+    private Grid grid;
+    private int pings;
+
+    /** Every node must name the same {@code carried} calls. */
+    public Relays(Transport transport, Scheduler scheduler, Catalog catalog, Tree tree, List<Rpc<?, ?>> carried) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.tree = tree;
+        carried.forEach(rpc -> rpcs.put(rpc.name(), rpc));
+        carriage = new Trickle<>(
+                transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
+        scheduler.repeat(PING_EVERY, this::pingNext);
+    }
+
+    /** As {@link Transport#call}, but a relayed call cannot be cancelled, and any failure of it is a {@link NoReply}. */
+    public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+        if (nextHop(node).equals(node)) {
+            return transport.call(node, rpc, request, timeout);
+        }
+        return send(new Parcel(node, rpc.name(), rpc.request().encode(request), timeout.toMillis(), grid.diameter()))
+                .thenApply(fate -> switch (fate) {
+                    case Answered(byte[] reply) -> rpc.reply().decode(reply);
+                    case Lost(String reason) -> throw new NoReply(node, reason);
+                });
+    }
+
+    private CompletableFuture<Fate> send(Parcel parcel) {
+        String hop = nextHop(parcel.to());
+        if (hop.equals(parcel.to()) || parcel.hops() == 0) {
+            return deliver(rpcs.get(parcel.rpc()), parcel);
+        }
+        Waiting waiting = new Waiting(
+                new Parcel(parcel.to(), parcel.rpc(), parcel.request(), parcel.timeoutMillis(), parcel.hops() - 1),
+                new CompletableFuture<>());
+        if (!byHop.containsKey(hop)) {
+            byHop.put(hop, new ArrayList<>());
+            scheduler.schedule(GATHER, () -> dispatch(hop, byHop.remove(hop)));
+        }
+        byHop.get(hop).add(waiting);
+        return waiting.fate();
+    }
+
+    private <Q, R> CompletableFuture<Fate> deliver(Rpc<Q, R> rpc, Parcel parcel) {
+        Q request = rpc.request().decode(parcel.request());
+        return transport
+                .call(parcel.to(), rpc, request, Duration.ofMillis(parcel.timeoutMillis()))
+                .handleAsync(
+                        (reply, failure) -> failure == null
+                                ? new Answered(rpc.reply().encode(reply))
+                                : new Lost(String.valueOf(
+                                        CutlineException.of(failure).getMessage())),
+                        scheduler);
+    }
+
+    private void dispatch(String hop, List<Waiting> calls) {
+        Load load = new Load(calls.stream().map(Waiting::parcel).toList());
+        carriage.call(
+                        hop,
+                        load,
+                        PATIENCE,
+                        receipt -> calls.get(receipt.place()).fate().complete(receipt.fate()))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        suspects.remove(hop);
+                    } else {
+                        suspects.add(hop);
+                    }
+                    Lost lost = new Lost("node " + hop + " failed to relay");
+                    calls.forEach(call -> call.fate().complete(lost));
+                });
+    }
+
+    private CompletableFuture<Void> pass(Load load, Consumer<Receipt> receipts) {
+        return CompletableFuture.allOf(IntStream.range(0, load.parcels().size())
+                .mapToObj(place ->
+                        send(load.parcels().get(place)).thenAccept(fate -> receipts.accept(new Receipt(place, fate))))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private void pingNext() {
+        List<String> neighbours = grid().diameter() == 1 ? List.of() : grid.neighbours(transport.self());
+        if (!neighbours.isEmpty()) {
+            dispatch(neighbours.get(Math.floorMod(pings++, neighbours.size())), List.of());
+        }
+    }
+
+    private String nextHop(String destination) {
+        return grid().nextHop(
+                        transport.self(),
+                        destination,
+                        hop -> !suspects.contains(hop) && catalog.state().isUp(hop));
+    }
+
+    private Grid grid() {
+        ClusterState state = catalog.state();
+        if (state.version() != gridVersion) {
+            grid = new Grid(state.nodes().keySet(), tree);
+            gridVersion = state.version();
+        }
+        return grid;
+    }
+}

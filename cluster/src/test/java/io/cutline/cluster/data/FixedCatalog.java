@@ -1,0 +1,13 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import java.util.concurrent.CompletableFuture;
+
+/** A catalog that never changes. */
+record FixedCatalog(ClusterState state) implements Catalog {
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return CompletableFuture.completedFuture(state);
+    }
+}

@@ -1,0 +1,150 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.relay.Tree;
+import io.cutline.cluster.relay.Trickle;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One node's dealings with those below it in the tree, be it the assembler or a relay. Each call names the nodes that
+ * it is for, so a relay has no state that anyone else relies on. Runs only on the scheduler's thread.
+ *
+ * <p>A relay turns a bracket on its own clock into one on each child's, by its own probes. So a leader is asked the same
+ * question as if the assembler had probed it, with a wider bracket, and a relay that fails can only lose answers.
+ */
+final class Branches {
+    /** A question that some branches could not be asked yet, as their clocks were not bracketed. */
+    private record Inquiry(
+            long early,
+            long late,
+            long sinceNanos,
+            Map<Tree.Branch, CompletableFuture<Void>> unasked,
+            Consumer<CutCalls.Answers> answers) {}
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final Tree tree;
+
+    private final Trickle<CutCalls.Question, CutCalls.Answers> relayed;
+    private final Map<String, Link> links = new HashMap<>();
+    private final List<Inquiry> inquiries = new ArrayList<>();
+
+    Branches(
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            Tree tree,
+            Trickle.Handler<CutCalls.Question, CutCalls.Answers> relay) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.tree = tree;
+
+        relayed = new Trickle<>(transport, scheduler, CutCalls.ASK_BRANCH, relay);
+    }
+
+    private List<Tree.Branch> branches(List<String> nodes) {
+        long now = scheduler.nanoTime();
+        // Or a relay that is taken back would date cuts by the readings of its last turn.
+        links.values().removeIf(link -> now - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
+        return tree.branches(
+                nodes,
+                head -> catalog.state().isUp(head)
+                        && (!links.containsKey(head) || links.get(head).isFit()));
+    }
+
+    void probe(List<String> nodes, CutCalls.Troubles troubles) {
+        long now = scheduler.nanoTime();
+
+        List<Tree.Branch> branches = branches(nodes);
+        List<Link> siblings = branches.stream()
+                .map(branch -> links.computeIfAbsent(branch.head(), _ -> new Link()))
+                .toList();
+        boolean anyIsPrompt = siblings.stream().anyMatch(Link::isPrompt);
+        long bestNanos = siblings.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
+        siblings.forEach(link -> link.probing(now, anyIsPrompt));
+
+        for (Tree.Branch branch : branches) {
+            Link link = links.get(branch.head());
+            long sent = scheduler.nanoTime();
+            transport
+                    .call(
+                            branch.head(),
+                            CutCalls.PROBE,
+                            new CutCalls.Probe(troubles, branch.below()),
+                            CutCalls.ROUND_LIMIT)
+                    .thenAccept(reading -> {
+                        long received = scheduler.nanoTime();
+                        scheduler.execute(() -> link.answered(sent, received, reading, bestNanos));
+                    });
+        }
+        inquiries.removeIf(this::pursue);
+    }
+
+    /** Asks about an instant at which this node's clock read from {@code early} to {@code late}. Completes when no more will come. */
+    CompletableFuture<Void> ask(List<String> nodes, long early, long late, Consumer<CutCalls.Answers> answers) {
+        Map<Tree.Branch, CompletableFuture<Void>> unasked = new LinkedHashMap<>();
+        branches(nodes).forEach(branch -> unasked.put(branch, new CompletableFuture<>()));
+        CompletableFuture<Void> all = CompletableFuture.allOf(unasked.values().toArray(CompletableFuture<?>[]::new));
+        Inquiry inquiry = new Inquiry(early, late, scheduler.nanoTime(), unasked, answers);
+        if (!pursue(inquiry)) {
+            inquiries.add(inquiry);
+        }
+        return all;
+    }
+
+    /** True when nothing is left to ask. */
+    private boolean pursue(Inquiry inquiry) {
+        boolean expired = scheduler.nanoTime() - inquiry.sinceNanos() > CutCalls.ROUND_LIMIT.toNanos();
+        for (Tree.Branch branch : List.copyOf(inquiry.unasked().keySet())) {
+            if (expired) {
+                inquiry.unasked().remove(branch).complete(null);
+            } else {
+                clock(branch)
+                        .flatMap(clock -> clock.bracket(inquiry.early(), inquiry.late()))
+                        .ifPresent(bracket -> {
+                            CompletableFuture<Void> done = inquiry.unasked().remove(branch);
+                            ask(branch, bracket, inquiry.answers()).whenComplete((_, _) -> done.complete(null));
+                        });
+            }
+        }
+        return inquiry.unasked().isEmpty();
+    }
+
+    private CompletableFuture<Void> ask(
+            Tree.Branch branch, CutCalls.Bracket bracket, Consumer<CutCalls.Answers> answers) {
+        return branch.below().isEmpty()
+                ? transport
+                        .call(branch.head(), CutCalls.ASK, bracket, CutCalls.ROUND_LIMIT)
+                        .thenAcceptAsync(answers, scheduler)
+                : relayed.call(
+                        branch.head(), new CutCalls.Question(bracket, branch.below()), CutCalls.ROUND_LIMIT, answers);
+    }
+
+    /** This node's clock read {@code beforeNanos} no later than the cut's instant. */
+    void publish(List<String> nodes, Cut cut, long beforeNanos) {
+        for (Tree.Branch branch : branches(nodes)) {
+            clock(branch)
+                    .flatMap(clock -> clock.lastBefore(beforeNanos))
+                    .ifPresent(before -> transport.call(
+                            branch.head(),
+                            CutCalls.PUBLISH,
+                            new CutCalls.Publication(cut, before, branch.below()),
+                            CutCalls.ROUND_LIMIT));
+        }
+    }
+
+    private Optional<ClockSamples> clock(Tree.Branch branch) {
+        return Optional.ofNullable(links.get(branch.head())).map(Link::clock);
+    }
+}

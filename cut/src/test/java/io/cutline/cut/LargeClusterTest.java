@@ -1,0 +1,127 @@
+package io.cutline.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.relay.Tree;
+import io.cutline.shard.Shard;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Cuts among many nodes: what they cost each node, and what a relay's failure costs. */
+class LargeClusterTest {
+    private static CutWorld world(int nodes, int groupsOfA, int groupsOfB, Tree tree) {
+        CutWorld world = new CutWorld(
+                1,
+                CutWorld.Bug.NONE,
+                new CutWorld.Shape(nodes, tree, spaced(groupsOfA, nodes), spaced(groupsOfB, nodes)));
+        world.every(Duration.ofMillis(1), () -> world.write(world.pick(world.groups)));
+        world.sim.run(Duration.ofSeconds(2));
+        return world;
+    }
+
+    private static int[] spaced(int groups, int nodes) {
+        return IntStream.range(0, groups).map(i -> i * (nodes - 2) / groups).toArray();
+    }
+
+    private static long oldestMillis(CutWorld world) {
+        return world.nodes.stream()
+                .filter(node -> world.node(node).isRunning())
+                .mapToLong(node -> (long) world.cuts(node).ageMillis())
+                .max()
+                .orElseThrow();
+    }
+
+    @Test
+    void amongAThousandNodesNoneMakesManyCallsOrHasManyPeers() {
+        CutWorld world = world(1000, 480, 72, new Tree(Integer.getInteger("cutline.fanOut", Tree.DEFAULT.fanOut())));
+        long[] before = calls(world);
+        world.sim.run(Duration.ofSeconds(1));
+        long[] calls = calls(world);
+        Arrays.setAll(calls, node -> calls[node] - before[node]);
+        Arrays.sort(calls);
+        int peers = world.nodes.stream()
+                .mapToInt(node -> world.node(node).peers().size())
+                .max()
+                .orElseThrow();
+        System.out.printf(
+                "calls a second: median %d, most %d; most peers %d; oldest cut %d ms%n",
+                calls[500], calls[999], peers, oldestMillis(world));
+        assertThat(calls[999]).isLessThan(600);
+        assertThat(peers).isLessThan(16);
+        assertThat(world.nodes)
+                .allMatch(node ->
+                        world.cuts(node).acquire(world.wanted(false, "a", "b")).isDone());
+        assertThat(oldestMillis(world)).isLessThan(600);
+    }
+
+    private static long[] calls(CutWorld world) {
+        return world.nodes.stream().mapToLong(node -> world.node(node).calls()).toArray();
+    }
+
+    /** The last nodes head the last branch at each level. Here they lead no group, so only the relaying is at stake. */
+    @ParameterizedTest
+    @CsvSource({"crash,1", "pause,1", "isolate,1", "slow,1", "crash,2"})
+    void cutsGoRoundRelaysThatFail(String fault, int count) {
+        CutWorld world = world(64, 20, 4, new Tree(4));
+        for (String relay : world.nodes.reversed().subList(0, count)) {
+            switch (fault) {
+                case "crash" -> world.node(relay).crash();
+                case "pause" -> world.node(relay).pause();
+                case "isolate" -> world.sim.network().isolate(relay, world.nodes);
+                default -> world.sim.network().slowDown(relay, Duration.ofMillis(200));
+            }
+        }
+        List<String> others = world.nodes.subList(0, 64 - count);
+        double oldest = 0;
+        for (int step = 0; step < 100; step++) {
+            world.sim.run(Duration.ofMillis(50));
+            for (String node : others) {
+                oldest = Math.max(oldest, world.cuts(node).ageMillis());
+            }
+        }
+        System.out.printf("%s of %d relays: the oldest cut was %.0f ms%n", fault, count, oldest);
+        assertThat(oldest).isLessThan(2500);
+        assertThat(others).allMatch(node -> world.cuts(node).ageMillis() < 600);
+    }
+
+    @Test
+    void aCutThatIsHeldLongIsLeasedEverywhereThoughARelayIsDown() {
+        CutWorld world = world(60, 20, 4, new Tree(4));
+        Map<String, Long> leased = new HashMap<>();
+        for (String node : world.nodes) {
+            Shard shard = (Shard) Proxy.newProxyInstance(
+                    Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, arguments) -> {
+                        leased.merge(node, (Long) arguments[1], Math::min);
+                        return null;
+                    });
+            world.shards.put(
+                    node,
+                    (index, _, number) -> Optional.of(shard)
+                            .filter(_ -> number == 0
+                                    && index.equals(
+                                            world.state.requireIndex("a").uuid())));
+        }
+        String holder = world.nodes.get(58);
+        CutLease lease = world.cuts(holder).acquire(world.wanted(false, "a")).join();
+        world.node(world.nodes.get(59)).crash();
+        world.sim.run(Duration.ofSeconds(8));
+        assertThat(leased).hasSize(59);
+        assertThat(leased.values()).containsOnly(lease.cut().seqNos(world.state.requireIndex("a"))[0]);
+        assertThat(world.node(holder).peers()).hasSizeLessThan(16);
+
+        lease.close();
+        world.sim.run(Duration.ofSeconds(20));
+        leased.clear();
+        world.sim.run(Duration.ofSeconds(2));
+        assertThat(leased).isEmpty();
+    }
+}
