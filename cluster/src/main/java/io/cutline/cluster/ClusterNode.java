@@ -1,5 +1,6 @@
 package io.cutline.cluster;
 
+import io.cutline.cluster.admin.Census;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
@@ -55,7 +56,8 @@ public final class ClusterNode implements AutoCloseable {
 
     private ClusterNode(NodeConfig config, MeterRegistry meters, Deque<AutoCloseable> parts) throws IOException {
         this.parts = parts;
-        NodeInfo self = new NodeInfo(config.name(), config.transport(), config.http(), config.sql(), true, false);
+        NodeInfo self = new NodeInfo(
+                config.name(), config.transport(), config.http(), config.sql(), config.zone(), true, false);
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind()));
         shardStore = own(new LuceneShardStore(System::nanoTime));
@@ -70,7 +72,8 @@ public final class ClusterNode implements AutoCloseable {
         catalog.listen(discovery::update);
         keeper = own(new Keeper(
                 transport, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
-        admin = own(new ClusterAdmin(catalog, discovery::roster, new CopyCalls(transport), documents));
+        admin = own(new ClusterAdmin(
+                catalog, discovery::roster, new CopyCalls(transport), new Census(transport, scheduler), documents));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
         Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)

@@ -11,6 +11,7 @@ import java.util.List;
  * @param bind where the transport listens
  * @param transport where the other nodes reach it
  * @param http where clients reach it. Only passed on, as is {@code sql}
+ * @param zone what it may fail together with, such as a rack or a building, or empty
  * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
  */
@@ -21,6 +22,7 @@ public record NodeConfig(
         String transport,
         String http,
         String sql,
+        String zone,
         List<String> seeds,
         Duration rebuildAfter) {
     public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);

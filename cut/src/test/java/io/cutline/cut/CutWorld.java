@@ -91,7 +91,7 @@ final class CutWorld {
                 .toList();
         this.metadata = new ModelLog<>(sim, nodes.subList(0, 3));
         Map<String, NodeInfo> infos = new TreeMap<>();
-        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", true, false)));
+        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
         state = new ClusterState(
                 1, infos, Map.of("a", index("a", shape.groupsOfA()), "b", index("b", shape.groupsOfB())));
         nodes.forEach(this::start);

@@ -85,7 +85,7 @@ final class TestCluster implements AutoCloseable {
             JoinService engine = new JoinService(host, settings, meters);
             nodes.put(name, new Node(store, engine, new ReusingEngine(engine, host, reuse, _ -> {}, meters), meters));
             if (reuse.memoryBytes() > 0) {
-                members.put(name, new NodeInfo(name, "", "", "", true, false));
+                members.put(name, new NodeInfo(name, "", "", "", "", true, false));
             }
         }
     }

@@ -31,6 +31,7 @@ public final class SimNode implements Scheduler, Transport {
     private final List<Runnable> heldByPause = new ArrayList<>();
     private final Set<String> peers = new HashSet<>();
     private long calls;
+    private long repliedBytes;
     private State state = State.RUNNING;
 
     SimNode(Simulation simulation, String name) {
@@ -46,6 +47,10 @@ public final class SimNode implements Scheduler, Transport {
     /** How many calls this process has made or handled. */
     public long calls() {
         return calls;
+    }
+
+    public long repliedBytes() {
+        return repliedBytes;
     }
 
     /** The other nodes that it has called, or been called by. */
@@ -156,9 +161,9 @@ public final class SimNode implements Scheduler, Transport {
         });
         answer.whenComplete((value, failure) -> {
             if (failure == null) {
-                caller.receive(
-                        name,
-                        () -> reply.complete(rpc.reply().decode(rpc.reply().encode(value))));
+                byte[] encoded = rpc.reply().encode(value);
+                repliedBytes += encoded.length;
+                caller.receive(name, () -> reply.complete(rpc.reply().decode(encoded)));
             } else {
                 CutlineException coded = CutlineException.of(failure);
                 caller.receive(

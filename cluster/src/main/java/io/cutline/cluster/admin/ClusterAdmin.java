@@ -57,14 +57,20 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private final MetadataClient metadata;
     private final Supplier<Optional<Roster>> roster;
     private final CopyCalls copies;
+    private final Census census;
     private final Documents documents;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public ClusterAdmin(
-            MetadataClient metadata, Supplier<Optional<Roster>> roster, CopyCalls copies, Documents documents) {
+            MetadataClient metadata,
+            Supplier<Optional<Roster>> roster,
+            CopyCalls copies,
+            Census census,
+            Documents documents) {
         this.metadata = metadata;
         this.roster = roster;
         this.copies = copies;
+        this.census = census;
         this.documents = documents;
     }
 
@@ -152,7 +158,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             Health health = Diagnosis.of(survey());
             while (!health.status().isAtLeast(wanted)
                     && Duration.ofNanos(System.nanoTime() - start).compareTo(timeout) < 0) {
-                Thread.sleep(SURVEY_EVERY);
+                // A survey costs every node something, so a large cluster is asked less often.
+                Thread.sleep(SURVEY_EVERY.plusMillis(health.state().nodes().size()));
                 health = Diagnosis.of(survey());
             }
             return health;
@@ -194,7 +201,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         List<String> nodes = state.nodes().keySet().stream()
                 .filter(node -> !current || state.isUp(node))
                 .toList();
-        return new Survey(state, current, copies.ask(nodes).get());
+        return new Survey(state, current, census.ask(nodes).get());
     }
 
     /** Gives the version of a state that shows the change. */

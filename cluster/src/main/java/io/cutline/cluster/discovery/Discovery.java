@@ -10,6 +10,9 @@ import io.cutline.core.rpc.ThreadScheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +42,9 @@ public final class Discovery implements AutoCloseable {
     /** Of a long list of seeds only so many are greeted, except by a node that might be the founder. */
     private static final int FEW_SEEDS = 7;
 
+    /** The most rounds from one greeting to the next. They must take less than {@link #ALONE_AFTER}. */
+    private static final int MAX_STRIDE = 5;
+
     private final NodeInfo self;
     private final List<String> seeds;
     private final NettyTransport transport;
@@ -51,6 +57,8 @@ public final class Discovery implements AutoCloseable {
     private volatile Optional<Roster> roster;
     private volatile boolean checked;
     private volatile ClusterState lastState = ClusterState.EMPTY;
+    private int roundsAdrift;
+    private int nextSeed;
     private long complainedNanos = startNanos;
     private boolean closed;
 
@@ -71,11 +79,20 @@ public final class Discovery implements AutoCloseable {
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
     public void start(Supplier<Optional<String>> leader) {
         thread.repeat(PAUSE, () -> {
-            if (!refused.isDone()) {
-                greetRound(
-                        leader.get().filter(node -> !node.equals(self.name())).isPresent());
+            boolean following =
+                    leader.get().filter(node -> !node.equals(self.name())).isPresent();
+            if (!refused.isDone() && (following || roundsAdrift % stride() == stride() - 1)) {
+                greetRound(following);
             }
+            roundsAdrift = following ? 0 : roundsAdrift + 1;
         });
+    }
+
+    /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
+    private int stride() {
+        boolean votes = roster.filter(known -> known.group().isOn(self.name())).isPresent();
+        int crowd = lastState.version() > 0 ? lastState.nodes().size() / 40 : roundsAdrift / 10;
+        return votes ? 1 : Math.min(1 + crowd, MAX_STRIDE);
     }
 
     /** The newest roster known. Empty until the one on disk has been checked against the seeds. */
@@ -108,8 +125,9 @@ public final class Discovery implements AutoCloseable {
 
     private void greetRound(boolean following) {
         boolean joined = lastState.version() > 0;
-        List<Optional<Hello>> answers = following ? List.of() : greetSeeds(joined);
-        List<String> asked = seeds.subList(0, answers.size());
+        Map<String, Optional<Hello>> bySeed = following ? Map.of() : greetSeeds(joined);
+        List<Optional<Hello>> answers = List.copyOf(bySeed.values());
+        List<String> asked = List.copyOf(bySeed.keySet());
         List<Hello> others = new ArrayList<>();
         callers.keySet().forEach(address -> others.add(callers.remove(address)));
         if (!following) {
@@ -133,17 +151,27 @@ public final class Discovery implements AutoCloseable {
         }
     }
 
-    /** The answers of the first few seeds, or of all. */
-    private List<Optional<Hello>> greetSeeds(boolean joined) {
-        List<Optional<Hello>> answers =
-                new ArrayList<>(greet(seeds.stream().limit(FEW_SEEDS).toList()));
+    /** The answers of the first few seeds, and of more if this node has yet to join and none of those comes before it. */
+    private Map<String, Optional<Hello>> greetSeeds(boolean joined) {
+        Map<String, Optional<Hello>> answers = new LinkedHashMap<>();
+        List<String> first = seeds.stream().limit(FEW_SEEDS).toList();
+        greetInto(answers, first);
         if (!joined
-                && answers.stream()
+                && answers.values().stream()
                         .flatMap(Optional::stream)
                         .noneMatch(seed -> seed.name().compareTo(self.name()) < 0)) {
-            answers.addAll(greet(seeds.subList(answers.size(), seeds.size())));
+            List<String> rest = new ArrayList<>(seeds.subList(first.size(), seeds.size()));
+            // While a seed is silent nobody can found a cluster, and a few more at a time will find one that exists.
+            Collections.rotate(rest, -FEW_SEEDS * nextSeed++);
+            boolean mayFound = answers.values().stream().allMatch(Optional::isPresent);
+            greetInto(answers, mayFound ? rest : rest.stream().limit(FEW_SEEDS).toList());
         }
         return answers;
+    }
+
+    private void greetInto(Map<String, Optional<Hello>> answers, List<String> addresses) {
+        Iterator<Optional<Hello>> heard = greet(addresses).iterator();
+        addresses.forEach(address -> answers.put(address, heard.next()));
     }
 
     private void actOn(Round round) {

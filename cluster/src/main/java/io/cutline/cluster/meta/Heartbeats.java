@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.NodeInfo;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,12 +14,9 @@ import java.util.stream.Collectors;
 
 /** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
 final class Heartbeats {
-    private static final long SILENT_NANOS = Duration.ofMillis(1500).toNanos();
-    private static final long DOWN_NANOS = Duration.ofSeconds(3).toNanos();
-
     private record Beat(NodeInfo node, long version, long atNanos) {}
 
-    private final Map<String, Beat> beats = new TreeMap<>();
+    private final Map<String, Beat> beats = new HashMap<>();
     /** Silence before this proves nothing, since nobody was listening. */
     private long listeningSinceNanos;
 
@@ -32,9 +30,10 @@ final class Heartbeats {
     }
 
     /** The address of another live node that has this one's name. */
-    Optional<String> rival(NodeInfo node, long nowNanos) {
+    Optional<String> rival(NodeInfo node, ClusterState state, long nowNanos) {
         return Optional.ofNullable(beats.get(node.name()))
-                .filter(beat -> nowNanos - beat.atNanos() < DOWN_NANOS)
+                .filter(beat ->
+                        nowNanos - beat.atNanos() < Pace.of(state).down().toNanos())
                 .map(beat -> beat.node().transport())
                 .filter(address -> !address.equals(node.transport()));
     }
@@ -45,10 +44,12 @@ final class Heartbeats {
 
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
+        long downNanos = Pace.of(state).down().toNanos();
+        long silentNanos = Pace.of(state).silent().toNanos();
         Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
-        truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < DOWN_NANOS ? node : node.asDown());
+        truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < downNanos ? node : node.asDown());
         beats.forEach((name, beat) -> {
-            if (nowNanos - beat.atNanos() < SILENT_NANOS) {
+            if (nowNanos - beat.atNanos() < silentNanos) {
                 truth.merge(name, beat.node(), (known, heard) -> heard.withDraining(known.draining()));
             }
         });
@@ -64,8 +65,9 @@ final class Heartbeats {
     }
 
     boolean allResponsiveHave(long version, ClusterState state, long nowNanos) {
+        long silentNanos = Pace.of(state).silent().toNanos();
         return state.nodes().keySet().stream()
-                .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < SILENT_NANOS)
+                .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < silentNanos)
                 .allMatch(node -> beats.containsKey(node) && beats.get(node).version() >= version);
     }
 

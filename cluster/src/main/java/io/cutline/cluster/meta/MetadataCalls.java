@@ -6,27 +6,35 @@ import java.time.Duration;
 
 /** The calls that only the metadata's leader answers. Any other node fails them with UNAVAILABLE. */
 final class MetadataCalls {
-    /** The longest that the leader holds a poll, and so the time between a node's heartbeats. */
-    static final Duration POLL_HOLD = Duration.ofMillis(500);
+
     /** The longest that the leader waits for a state to spread. */
     static final Duration SPREAD_LIMIT = Duration.ofSeconds(3);
 
-    record Poll(NodeInfo node, long version) {}
+    /** Names a state. Two histories may use one version, as after an accepted loss, and a delta must not cross them. */
+    record Stamp(long version, long checksum) {
+        static final Stamp NONE = new Stamp(0, 0);
+    }
+
+    /** The caller says how long it will wait, since it may not know yet how large the cluster has become. */
+    record Poll(NodeInfo node, Stamp held, long holdMillis) {}
 
     sealed interface News {}
 
     record Unchanged() implements News {}
 
     /** Encoded once for all the nodes. */
-    record Changed(byte[] state) implements News {}
+    record Changed(Stamp stamp, byte[] state) implements News {}
+
+    /** A {@link StateDelta} from the state that the caller named. */
+    record Patched(Stamp stamp, byte[] delta) implements News {}
 
     record NameTaken(String address) implements News {}
 
-    /** Answered when there is a state newer than the caller's, or after {@link #POLL_HOLD}. */
+    /** Answered when there is a state newer than the caller's, or after its hold. */
     static final Rpc<Poll, News> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, News.class);
 
-    /** Takes the caller's version. Answered at once, after a quorum has confirmed the leader. */
-    static final Rpc<Long, News> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Long.class, News.class);
+    /** Takes the caller's stamp. Answered at once, after a quorum has confirmed the leader. */
+    static final Rpc<Stamp, News> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, News.class);
 
     static final Rpc<MetadataMachine.Request, MetadataMachine.Outcome> SUBMIT =
             Rpc.of("meta.submit", Rpc.Lane.CONTROL, MetadataMachine.Request.class, MetadataMachine.Outcome.class);

@@ -10,6 +10,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -24,12 +25,15 @@ import java.util.function.Supplier;
  * process began, and later ones are newer, so nothing is ever done on the word of an old disk or a deposed leader.
  */
 public final class MetadataClient implements Catalog {
-    private static final Duration POLL_TIMEOUT = MetadataCalls.POLL_HOLD.plusSeconds(1);
+    private static final Duration SYNC_TIMEOUT = Duration.ofMillis(1500);
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+    private static final Duration MAX_PAUSE_BEFORE_JOINING = Duration.ofMillis(500);
     private static final Duration SYNC_PATIENCE = Duration.ofSeconds(4);
     private static final Duration CHANGE_PATIENCE = Duration.ofSeconds(20);
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
+
+    private record Edition(MetadataCalls.Stamp stamp, ClusterState state) {}
 
     private final NodeInfo self;
     private final Transport transport;
@@ -38,9 +42,10 @@ public final class MetadataClient implements Catalog {
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
-    private volatile ClusterState state = ClusterState.EMPTY;
+    private volatile Edition edition = new Edition(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private int nextCandidate;
+    private int misses;
     private int nameRefusals;
 
     /** {@code voters} gives the metadata's group, as far as is known. */
@@ -78,7 +83,7 @@ public final class MetadataClient implements Catalog {
 
     @Override
     public ClusterState state() {
-        return state;
+        return edition.state();
     }
 
     @Override
@@ -92,11 +97,12 @@ public final class MetadataClient implements Catalog {
     }
 
     private CompletableFuture<ClusterState> sync(Duration patience) {
-        return callLeader(MetadataCalls.SYNC, state.version(), POLL_TIMEOUT, patience)
+        Edition base = edition;
+        return callLeader(MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT, patience)
                 .thenApplyAsync(
                         news -> {
-                            hear(news);
-                            return state;
+                            hear(base, news);
+                            return state();
                         },
                         scheduler);
     }
@@ -115,8 +121,8 @@ public final class MetadataClient implements Catalog {
     /** Completes when this node, and every other that is responsive, has that version. */
     public CompletableFuture<ClusterState> spread(long version) {
         return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
-                .thenCompose(
-                        _ -> state.version() >= version ? CompletableFuture.completedFuture(state) : syncPatiently());
+                .thenCompose(_ ->
+                        state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently());
     }
 
     private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
@@ -153,28 +159,48 @@ public final class MetadataClient implements Catalog {
             return;
         }
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
-        CompletableFuture<MetadataCalls.News> reply = state.version() == 0
-                ? transport.call(node, MetadataCalls.SYNC, 0L, POLL_TIMEOUT)
-                : transport.call(node, MetadataCalls.POLL, new MetadataCalls.Poll(self, state.version()), POLL_TIMEOUT);
-        reply.thenAcceptAsync(this::hear, scheduler)
+        Edition base = edition;
+        Pace pace = Pace.of(base.state());
+        CompletableFuture<MetadataCalls.News> reply = base.state().version() == 0
+                ? transport.call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
+                : transport.call(
+                        node,
+                        MetadataCalls.POLL,
+                        new MetadataCalls.Poll(self, base.stamp(), pace.hold().toMillis()),
+                        pace.silent());
+        reply.thenAcceptAsync(news -> hear(base, news), scheduler)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             leader = failure == null ? Optional.of(node) : Optional.empty();
                             // After a miss, go on from the node that missed: coming straight back to it may cost
                             // another timeout.
                             nextCandidate = candidates.indexOf(node) + 1;
+                            misses = failure == null ? 0 : misses + 1;
                             scheduler.schedule(
-                                    failure == null && nameRefusals == 0 ? Duration.ZERO : RETRY_PAUSE, this::poll);
+                                    failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates),
+                                    this::poll);
                         },
                         scheduler);
     }
 
-    private void hear(MetadataCalls.News news) {
+    /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
+    private Duration retryPause(List<String> candidates) {
+        if (state().version() > 0) {
+            return Pace.of(state()).retryPause();
+        }
+        return candidates.contains(self.name())
+                ? RETRY_PAUSE
+                : Collections.min(List.of(RETRY_PAUSE.multipliedBy(1 + misses / 2), MAX_PAUSE_BEFORE_JOINING));
+    }
+
+    private void hear(Edition base, MetadataCalls.News news) {
         nameRefusals = news instanceof MetadataCalls.NameTaken ? nameRefusals + 1 : 0;
         switch (news) {
             case MetadataCalls.Unchanged _ -> {}
-            case MetadataCalls.Changed(byte[] bytes) ->
-                adopt(Codec.of(ClusterState.class).decode(bytes));
+            case MetadataCalls.Changed(MetadataCalls.Stamp stamp, byte[] bytes) ->
+                adopt(stamp, Codec.of(ClusterState.class).decode(bytes));
+            case MetadataCalls.Patched(MetadataCalls.Stamp stamp, byte[] bytes) ->
+                adopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
             case MetadataCalls.NameTaken(String address) -> {
                 if (nameRefusals > MAX_NAME_REFUSALS) {
                     refused.complete("another node named " + self.name() + " is running at " + address);
@@ -183,13 +209,13 @@ public final class MetadataClient implements Catalog {
         }
     }
 
-    private void adopt(ClusterState next) {
-        if (next.version() > state.version()) {
+    private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
+        if (next.version() > state().version()) {
             // On such a leader's word, this node would delete the copies that it has been given since.
             if (voters.get().filter(known -> known.hasOutgrown(next.metadata())).isPresent()) {
                 throw ErrorCode.UNAVAILABLE.error("the node asked leads alone, from before the cluster grew");
             }
-            state = next;
+            edition = new Edition(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());
             if (listed != null && listed.withDraining(false).equals(self)) {

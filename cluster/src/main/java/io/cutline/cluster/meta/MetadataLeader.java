@@ -8,7 +8,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.wire.Codec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,17 @@ final class MetadataLeader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
     private static final long PAUSED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    static final Duration TICK = Duration.ofMillis(100);
+
+    /** A change wakes every poll, and a thousand answers at once would hold up clock probes and votes. */
+    private static final int ANSWERS_PER_TICK = 100;
+
     /** A call that is answered once {@code ready} holds, or at its deadline. */
-    private record Held(BooleanSupplier ready, long deadlineNanos, CompletableFuture<Rpc.Empty> released) {}
+    private record Held(BooleanSupplier ready, long deadlineNanos, CompletableFuture<Rpc.Empty> released) {
+        boolean releaseIfDue(long nowNanos) {
+            return (nowNanos - deadlineNanos >= 0 || ready.getAsBoolean()) && released.complete(Rpc.Empty.INSTANCE);
+        }
+    }
 
     private record PlanInput(long version, Set<String> gone) {}
 
@@ -39,13 +47,15 @@ final class MetadataLeader {
     private final Duration rebuildAfter;
     private final RandomGenerator random;
     private final Heartbeats heartbeats;
+    private final Editions editions = new Editions();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
     private PlanInput needsNoPlan = new PlanInput(0, Set.of());
     private long lastTickNanos;
-    private long encodedVersion;
-    private byte[] encoded;
+    private long reviewedNanos;
+    private long refilledNanos;
+    private int answersLeft = ANSWERS_PER_TICK;
 
     MetadataLeader(MetadataCopy copy, long term, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
         this.copy = copy;
@@ -54,6 +64,8 @@ final class MetadataLeader {
         this.rebuildAfter = rebuildAfter;
         this.random = random;
         lastTickNanos = scheduler.nanoTime();
+        reviewedNanos = lastTickNanos;
+        refilledNanos = lastTickNanos;
         heartbeats = new Heartbeats(lastTickNanos);
     }
 
@@ -68,17 +80,28 @@ final class MetadataLeader {
 
     CompletableFuture<MetadataCalls.News> poll(MetadataCalls.Poll poll) {
         long now = scheduler.nanoTime();
-        Optional<String> rival = heartbeats.rival(poll.node(), now);
+        Optional<String> rival = heartbeats.rival(poll.node(), copy.state(), now);
         if (rival.isPresent()) {
             return CompletableFuture.completedFuture(new MetadataCalls.NameTaken(rival.get()));
         }
-        heartbeats.heard(poll.node(), poll.version(), now);
-        release(spreads);
-        return hold(polls, () -> copy.state().version() > poll.version(), MetadataCalls.POLL_HOLD)
-                .thenApply(_ -> newsSince(poll.version()));
+        heartbeats.heard(poll.node(), poll.held().version(), now);
+        if (Pace.of(copy.state()).reviewGap().isZero()) {
+            releaseSpreads();
+        }
+        Held held = held(() -> copy.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
+        if (!answer(held, now)) {
+            polls.add(held);
+        }
+        return held.released().thenApply(_ -> editions.newsFor(poll.held(), copy.state()));
     }
 
-    CompletableFuture<MetadataCalls.News> sync(long version) {
+    private boolean answer(Held poll, long now) {
+        boolean answered = answersLeft > 0 && poll.releaseIfDue(now);
+        answersLeft -= answered ? 1 : 0;
+        return answered;
+    }
+
+    CompletableFuture<MetadataCalls.News> sync(MetadataCalls.Stamp held) {
         return copy.raft()
                 .confirmLeadership(term)
                 .thenApplyAsync(
@@ -86,7 +109,7 @@ final class MetadataLeader {
                             if (!confirmed) {
                                 throw deposed();
                             }
-                            return newsSince(version);
+                            return editions.newsFor(held, copy.state());
                         },
                         scheduler);
     }
@@ -96,41 +119,20 @@ final class MetadataLeader {
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
-        return hold(
-                spreads,
+        Held held = held(
                 () -> heartbeats.allResponsiveHave(version, copy.state(), scheduler.nanoTime()),
                 MetadataCalls.SPREAD_LIMIT);
-    }
-
-    private MetadataCalls.News newsSince(long version) {
-        ClusterState state = copy.state();
-        if (state.version() <= version) {
-            return new MetadataCalls.Unchanged();
-        }
-        if (encodedVersion != state.version()) {
-            encoded = Codec.of(ClusterState.class).encode(state);
-            encodedVersion = state.version();
-        }
-        return new MetadataCalls.Changed(encoded);
-    }
-
-    private CompletableFuture<Rpc.Empty> hold(List<Held> queue, BooleanSupplier ready, Duration limit) {
-        if (ready.getAsBoolean()) {
-            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
-        }
-        Held held = new Held(ready, scheduler.nanoTime() + limit.toNanos(), new CompletableFuture<>());
-        queue.add(held);
+        spreads.add(held);
+        releaseSpreads();
         return held.released();
     }
 
-    private void release(List<Held> queue) {
-        long now = scheduler.nanoTime();
-        for (Held held : queue) {
-            if (now - held.deadlineNanos() >= 0 || held.ready().getAsBoolean()) {
-                held.released().complete(Rpc.Empty.INSTANCE);
-            }
-        }
-        queue.removeIf(held -> held.released().isDone());
+    private Held held(BooleanSupplier ready, Duration limit) {
+        return new Held(ready, scheduler.nanoTime() + limit.toNanos(), new CompletableFuture<>());
+    }
+
+    private void releaseSpreads() {
+        spreads.removeIf(held -> held.releaseIfDue(scheduler.nanoTime()));
     }
 
     /** Called often, and whenever the state has changed. */
@@ -140,8 +142,19 @@ final class MetadataLeader {
             heartbeats.listenAfresh(now);
         }
         lastTickNanos = now;
-        release(polls);
-        release(spreads);
+        if (now - refilledNanos >= TICK.toNanos()) {
+            refilledNanos = now;
+            answersLeft = ANSWERS_PER_TICK;
+        }
+        polls.removeIf(held -> answer(held, now));
+        if (now - reviewedNanos >= Pace.of(copy.state()).reviewGap().toNanos()) {
+            reviewedNanos = now;
+            review(now);
+        }
+    }
+
+    private void review(long now) {
+        releaseSpreads();
         if (proposal.isDone()) {
             nextCommand(copy.state(), now)
                     .ifPresent(command -> proposal = submit(

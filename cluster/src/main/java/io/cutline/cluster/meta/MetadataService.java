@@ -22,7 +22,6 @@ import org.slf4j.LoggerFactory;
 /** Answers for the metadata whenever this node's copy leads it. */
 public final class MetadataService implements Bulletin {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
-    private static final Duration TICK = Duration.ofMillis(100);
 
     private final RaftHost host;
     private final Scheduler scheduler;
@@ -41,7 +40,7 @@ public final class MetadataService implements Bulletin {
         serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
-        scheduler.repeat(TICK, this::tick);
+        scheduler.repeat(MetadataLeader.TICK, this::tick);
     }
 
     private <Q, R> void serve(

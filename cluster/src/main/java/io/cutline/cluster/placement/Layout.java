@@ -5,10 +5,10 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -27,22 +27,18 @@ public final class Layout {
     }
 
     /**
-     * The groups of a new index. The least loaded nodes stand in a ring, and each group takes a run of neighbours, with the runs'
-     * starts evenly spaced. No node has two copies or two leaders more than another.
+     * The groups of a new index. Each takes a run of neighbours on the {@link Ring}, and the next goes on where it ends, from
+     * where the nodes are least loaded. Without zones, no node has two copies or two leaders more than another.
      */
     public static List<GroupInfo> groups(ClusterState state, IndexSettings settings, RandomGenerator random) {
-        List<String> nodes = leastLoadedFirst(state, random);
         int shards = settings.shards();
-        int count = Math.max(Math.min(shards, nodes.size()), Math.ceilDiv(shards, MAX_SHARDS_PER_GROUP));
-        int copies = Math.min(settings.replicas() + 1, nodes.size());
-        String[] ring = seat(nodes, count, copies);
+        int count = Math.max(Math.min(shards, takers(state).size()), Math.ceilDiv(shards, MAX_SHARDS_PER_GROUP));
+        List<List<String>> runs = runs(state, count, settings.replicas() + 1, random);
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < count; group++) {
             int first = group * shards / count;
-            List<String> members = run(group, count, copies, ring.length)
-                    .mapToObj(seat -> ring[seat])
-                    .toList();
-            groups.add(GroupInfo.unstarted(newId(random), first, (group + 1) * shards / count - first, members));
+            groups.add(
+                    GroupInfo.unstarted(newId(random), first, (group + 1) * shards / count - first, runs.get(group)));
         }
         return List.copyOf(groups);
     }
@@ -50,42 +46,63 @@ public final class Layout {
     /** An empty group with a new id, for the same shards as {@code old}. */
     public static GroupInfo replacement(
             ClusterState state, IndexSettings settings, GroupInfo old, RandomGenerator random) {
-        List<String> members = leastLoadedFirst(state, random).stream()
-                .limit(settings.replicas() + 1)
-                .toList();
+        List<String> members = runs(state, 1, settings.replicas() + 1, random).getFirst();
         return GroupInfo.unstarted(newId(random), old.firstShard(), old.shardCount(), members);
     }
 
-    /** Gives the seats with the most copies to the first nodes. */
-    private static String[] seat(List<String> nodes, int count, int copies) {
-        String[] ring = new String[Math.min(nodes.size(), count * copies)];
-        int[] load = new int[ring.length];
-        IntStream.range(0, count)
-                .flatMap(group -> run(group, count, copies, ring.length))
-                .forEach(seat -> load[seat]++);
-        Iterator<String> next = nodes.iterator();
-        IntStream.range(0, ring.length)
-                .boxed()
-                .sorted(Comparator.comparingInt(seat -> -load[seat]))
-                .forEachOrdered(seat -> ring[seat] = next.next());
-        return ring;
-    }
-
-    private static IntStream run(int group, int count, int copies, int seats) {
-        return IntStream.range(0, copies).map(copy -> (group * seats / count + copy) % seats);
-    }
-
-    private static List<String> leastLoadedFirst(ClusterState state, RandomGenerator random) {
-        List<String> nodes = new ArrayList<>(takers(state));
-        if (nodes.isEmpty()) {
+    private static List<List<String>> runs(ClusterState state, int count, int wanted, RandomGenerator random) {
+        Ring ring = new Ring(state, takers(state));
+        int seats = ring.seats().size();
+        if (seats == 0) {
             throw ErrorCode.UNAVAILABLE.error("no node can take a copy: all are down or draining");
         }
+        int copies = Math.min(wanted, seats);
+        // When the runs come back to where they began, they move on by one seat, so that other nodes lead.
+        int period = seats
+                / BigInteger.valueOf(copies).gcd(BigInteger.valueOf(seats)).intValue();
+        int[] starts = IntStream.range(0, count)
+                .map(group -> group * copies + group / period)
+                .toArray();
+        int turn = bestTurn(state, ring.seats(), starts, copies, random);
+        return IntStream.of(starts)
+                .mapToObj(start -> ring.run(start + turn, copies))
+                .toList();
+    }
+
+    /** How far to turn the runs, so that copies are even, then leave no scattered gaps, and then leaders are even. */
+    private static int bestTurn(
+            ClusterState state, List<String> seats, int[] starts, int copies, RandomGenerator random) {
+        record Turn(int seats, long copies, long steps, long leaders) {}
+        int size = seats.size();
+        int[] held =
+                seats.stream().mapToInt(Tally.copies(state.dataGroups())::get).toArray();
+        int[] led =
+                seats.stream().mapToInt(Tally.leaders(state.dataGroups())::get).toArray();
+        List<Turn> turns = new ArrayList<>();
+        for (int turn = 0; turn < size; turn++) {
+            int[] load = held.clone();
+            long leaders = 0;
+            for (int start : starts) {
+                leaders += led[(start + turn) % size];
+                for (int copy = 0; copy < copies; copy++) {
+                    load[(start + turn + copy) % size]++;
+                }
+            }
+            long squares =
+                    IntStream.of(load).mapToLong(each -> (long) each * each).sum();
+            long steps = IntStream.range(0, size)
+                    .map(i -> Math.abs(load[i] - load[(i + 1) % size]))
+                    .sum();
+            turns.add(new Turn(turn, squares, steps, leaders));
+        }
         // Indices that are created at once see the same loads, and should not all choose alike.
-        Collections.shuffle(nodes, random);
-        nodes.sort(Tally.copies(state.dataGroups())
-                .fewestFirst()
-                .thenComparing(Tally.leaders(state.dataGroups()).fewestFirst()));
-        return nodes;
+        Collections.shuffle(turns, random);
+        return Collections.min(
+                        turns,
+                        Comparator.comparingLong(Turn::copies)
+                                .thenComparingLong(Turn::steps)
+                                .thenComparingLong(Turn::leaders))
+                .seats();
     }
 
     /** The nodes that may be given a copy. */

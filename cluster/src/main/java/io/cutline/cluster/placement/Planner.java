@@ -6,18 +6,20 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
- * Chooses the next few changes: repairs, or else moves that even out the copies, or else changes of preferred leader. It never gives up a
+ * Chooses the next few changes: repairs, or else moves that spread copies over zones or even them out, or else changes of preferred leader. It never gives up a
  * data copy without a node to replace it. If each move is made and the nodes stay as they are, plans become empty.
  */
 public final class Planner {
@@ -31,6 +33,7 @@ public final class Planner {
     private final Tally allCopies;
     private final Tally allLeaders;
     private final Tally arrivals;
+    private final Map<Set<String>, Set<String>> completions = new HashMap<>();
     private final List<GroupChange> changes = new ArrayList<>();
 
     private Planner(ClusterState state, Set<String> gone, RandomGenerator random) {
@@ -44,6 +47,12 @@ public final class Planner {
                 .filter(this::canMove)
                 .flatMap(group ->
                         group.target().stream().filter(node -> !group.members().contains(node))));
+        state.dataGroups()
+                .forEach(group -> group.target().stream()
+                        .filter(takers::contains)
+                        .forEach(node -> completions
+                                .computeIfAbsent(Set.copyOf(without(group.target(), node)), _ -> new TreeSet<>())
+                                .add(node)));
     }
 
     /** At most one change for each group. {@code gone} are the nodes that have been down too long to wait for. */
@@ -81,7 +90,15 @@ public final class Planner {
                 .count();
         int wanted =
                 Math.max(Layout.votersAmong(staying), Math.min(group.members().size(), 3));
-        takers.stream().filter(node -> !target.contains(node)).toList().forEach(target::add);
+        if (!group.moving() && takers.containsAll(target)) {
+            target.reversed().stream()
+                    .filter(node -> hasEmptierZone(node, target))
+                    .findFirst()
+                    .ifPresent(target::remove);
+        }
+        for (int missing = wanted - target.size(); missing > 0; missing--) {
+            emptiestZoneOutside(target).ifPresent(target::add);
+        }
         // Short of nodes, a member that should leave is better than none.
         group.members().stream().filter(node -> !target.contains(node)).toList().forEach(target::add);
         List<String> chosen = target.stream().limit(wanted).toList();
@@ -90,22 +107,39 @@ public final class Planner {
         }
     }
 
+    private boolean hasEmptierZone(String voter, List<String> voters) {
+        List<String> others = without(voters, voter);
+        return emptiestZoneOutside(others)
+                .filter(node -> Zones.crowding(state, node, others) < Zones.crowding(state, voter, others))
+                .isPresent();
+    }
+
+    private Optional<String> emptiestZoneOutside(List<String> nodes) {
+        return takers.stream()
+                .filter(node -> !nodes.contains(node))
+                .min(Comparator.comparingInt(node -> Zones.crowding(state, node, nodes)));
+    }
+
+    private Takers takersOf(IndexInfo index) {
+        return new Takers(state, new Spread(Tally.copies(index.groups().stream()), allCopies), arrivals, completions);
+    }
+
     private void repair(IndexInfo index) {
-        Spread copies = new Spread(Tally.copies(index.groups().stream()), allCopies);
+        Takers choice = takersOf(index);
         for (GroupInfo group : index.groups()) {
             if (!group.started() && !group.members().stream().allMatch(state::isUp)) {
                 changes.add(new GroupChange(
                         group, Layout.replacement(state.withChanges(changes), index.settings(), group, random)));
             } else if (canMove(group)) {
-                repair(group, index.settings().replicas() + 1, copies);
+                repair(group, index.settings().replicas() + 1, choice);
             }
         }
     }
 
-    private void repair(GroupInfo group, int wanted, Spread copies) {
+    private void repair(GroupInfo group, int wanted, Takers choice) {
         if (!group.target().stream().allMatch(node -> group.members().contains(node) || takers.contains(node))) {
             // The move cannot end. Call it off, and plan afresh from there.
-            retarget(group, group.members(), copies);
+            retarget(group, group.members(), choice);
             return;
         }
         List<String> target = new ArrayList<>(group.target());
@@ -116,30 +150,43 @@ public final class Planner {
             return;
         }
         if (leaving.isPresent() || target.size() < wanted) {
-            lightestOutside(group, copies).ifPresent(taker -> {
-                leaving.ifPresent(target::remove);
+            leaving.ifPresent(target::remove);
+            choice.best(group, target).ifPresent(taker -> {
                 target.add(taker);
-                retarget(group, target, copies);
+                retarget(group, target, choice);
             });
         }
     }
 
     private void evenCopies(IndexInfo index) {
-        Spread copies = new Spread(Tally.copies(index.groups().stream()), allCopies);
+        Takers choice = takersOf(index);
         for (GroupInfo group : index.groups()) {
             if (isAtRest(group) && takers.containsAll(group.members())) {
                 // Among equals the last goes, since the first leads.
-                String from = Collections.max(group.target().reversed(), copies.lightestFirst());
-                lightestOutside(group, copies)
-                        .filter(to -> copies.improvesByMoving(from, to))
-                        .ifPresent(to -> retarget(
-                                group,
-                                group.target().stream()
-                                        .map(node -> node.equals(from) ? to : node)
-                                        .toList(),
-                                copies));
+                group.target().reversed().stream()
+                        .sorted(choice.copies().lightestFirst().reversed())
+                        .flatMap(from -> improvement(group, from, choice).stream())
+                        .findFirst()
+                        .ifPresent(target -> retarget(group, target, choice));
             }
         }
+    }
+
+    /** Zones come before load. No move crowds a zone more, so moves still come to an end. */
+    private Optional<List<String>> improvement(GroupInfo group, String from, Takers choice) {
+        List<String> staying = without(group.target(), from);
+        return choice.best(group, staying)
+                .filter(to -> {
+                    int relief = Zones.crowding(state, from, staying) - Zones.crowding(state, to, staying);
+                    return relief > 0 || (relief == 0 && choice.copies().improvesByMoving(from, to));
+                })
+                .map(to -> group.target().stream()
+                        .map(node -> node.equals(from) ? to : node)
+                        .toList());
+    }
+
+    private static List<String> without(List<String> nodes, String left) {
+        return nodes.stream().filter(node -> !node.equals(left)).toList();
     }
 
     private void evenLeaders(IndexInfo index) {
@@ -161,18 +208,8 @@ public final class Planner {
         }
     }
 
-    /** Empty also while that node is busy: settling for a heavier one would mean moving the copy twice. */
-    private Optional<String> lightestOutside(GroupInfo group, Spread copies) {
-        return takers.stream()
-                .filter(node -> !group.target().contains(node))
-                .min(copies.lightestFirst().thenComparing(arrivals.fewestFirst()))
-                .filter(node -> arrivals.get(node) < MAX_ARRIVALS_PER_NODE);
-    }
-
-    private void retarget(GroupInfo group, List<String> target, Spread copies) {
-        group.target().forEach(node -> copies.add(node, -1));
-        target.forEach(node -> copies.add(node, 1));
-        target.stream().filter(node -> !group.members().contains(node)).forEach(node -> arrivals.add(node, 1));
+    private void retarget(GroupInfo group, List<String> target, Takers choice) {
+        choice.retarget(group, target);
         changes.add(new GroupChange(group, group.movingTo(target)));
     }
 

@@ -39,6 +39,12 @@ public record ClusterState(
         return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
     }
 
+    /** Empty for a node that names none, or is not listed. */
+    public String zoneOf(String node) {
+        NodeInfo info = nodes.get(node);
+        return info == null ? "" : info.zone();
+    }
+
     public boolean isUp(String node) {
         return nodes.containsKey(node) && nodes.get(node).up();
     }

@@ -56,7 +56,7 @@ class RelayedBulkTest {
     @BeforeEach
     void start() {
         Map<String, NodeInfo> infos = new TreeMap<>();
-        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", true, false)));
+        nodes.forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
         Catalog catalog = new FixedCatalog(new ClusterState(1, infos, Map.of("i", index)));
         for (String name : nodes) {
             SimNode node = sim.start(name);

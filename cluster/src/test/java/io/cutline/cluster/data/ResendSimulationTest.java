@@ -95,7 +95,7 @@ class ResendSimulationTest {
             Map<String, NodeInfo> nodes = Stream.of(List.of("client"), relays, MEMBERS)
                     .flatMap(List::stream)
                     .filter(_ -> !relays.isEmpty())
-                    .collect(Collectors.toMap(name -> name, name -> new NodeInfo(name, "", "", "", true, false)));
+                    .collect(Collectors.toMap(name -> name, name -> new NodeInfo(name, "", "", "", "", true, false)));
             state = new ClusterState(1, nodes, Map.of("i", INDEX));
             this.seed = seed;
             this.restarts = restarts;

@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.admin.Census;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.recovery.CopyCalls;
@@ -57,11 +58,13 @@ class FoundersTest {
     private synchronized MetadataCalls.News news() {
         ClusterState state = new ClusterState(listed.size() + 1, listed, Map.of(), VOTERS);
         FOUNDERS.stream().skip(listed.size()).findFirst().ifPresent(name -> listed.put(name, node(name)));
-        return new MetadataCalls.Changed(Codec.of(ClusterState.class).encode(state));
+        return new MetadataCalls.Changed(
+                new MetadataCalls.Stamp(state.version(), 0),
+                Codec.of(ClusterState.class).encode(state));
     }
 
     private static NodeInfo node(String name) {
-        return new NodeInfo(name, "", "", "", true, false);
+        return new NodeInfo(name, "", "", "", "", true, false);
     }
 
     @Test
@@ -70,7 +73,11 @@ class FoundersTest {
         try (ThreadScheduler scheduler = new ThreadScheduler("metadata")) {
             MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> Optional.of(VOTERS));
             try (ClusterAdmin admin = new ClusterAdmin(
-                    client, Optional::empty, new CopyCalls(leader), new Documents(leader, scheduler, client))) {
+                    client,
+                    Optional::empty,
+                    new CopyCalls(leader),
+                    new Census(leader, scheduler),
+                    new Documents(leader, scheduler, client))) {
                 client.start();
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.leader().isPresent());

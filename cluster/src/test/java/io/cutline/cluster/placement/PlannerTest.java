@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,68 @@ class PlannerTest {
         assertThat(world.plan()).isEmpty();
     }
 
+    @Test
+    void onSixNodesEachNodeAndOnePartnerHoldAllOfEveryIndex() {
+        World world = new World(new SplittableRandom(seed), 6);
+        List.of(480, 64, 8).forEach(shards -> world.createIndex(shards, 2));
+        world.calmDown();
+        for (String node : world.state.nodes().keySet()) {
+            assertThat(world.state.nodes().keySet())
+                    .as("seed %d", seed)
+                    .anyMatch(partner ->
+                            world.state.dataGroups().allMatch(group -> group.isOn(node) || group.isOn(partner)));
+        }
+    }
+
+    @Test
+    void manyIndicesShareFewSetsOfNodesAndNeedNoMove() {
+        World world = new World(new SplittableRandom(seed), 100);
+        for (int index = 0; index < 40; index++) {
+            world.createIndex(world.random.nextInt(1, 200), 2);
+        }
+        long laid = world.sets();
+        world.calmDown();
+        long rested = world.sets();
+        world.put(world.state.nodes().get("n50").withDraining(true));
+        world.calmDown();
+        System.out.printf(
+                "%d groups lie on %d sets, at rest on %d, after a drain on %d%n",
+                world.state.dataGroups().count(), laid, rested, world.sets());
+        assertThat(rested).as("seed %d", seed).isLessThanOrEqualTo(100);
+    }
+
+    @Test
+    void copiesAndVotersSpreadOverZonesAndGoBackAfterAnOutage() {
+        for (long history = seed; history < seed + 30; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, 0);
+            int nodes = random.nextInt(6, 40);
+            for (int i = 0; i < nodes; i++) {
+                world.put(new NodeInfo("n" + i, "", "", "", "z" + (i < 6 ? i / 2 : random.nextInt(3)), true, false));
+            }
+            world.createIndex(random.nextInt(1, 500), 2);
+            world.createIndex(random.nextInt(1, 20), 2);
+            Predicate<GroupInfo> spread = group ->
+                    group.members().stream().map(world.state::zoneOf).distinct().count() == 3;
+            assertThat(world.state.dataGroups()).as("seed %d", history).allMatch(spread);
+            world.calmDown();
+
+            for (NodeInfo node : world.state.nodes().values()) {
+                if (node.zone().equals("z1")) {
+                    world.put(node.asDown());
+                    world.gone.add(node.name());
+                }
+            }
+            world.settle();
+            assertThat(world.state.groups())
+                    .as("seed %d", history)
+                    .allMatch(group -> group.members().size() >= 3
+                            && group.members().stream().allMatch(world.state::isUp));
+            world.calmDown();
+            assertThat(world.state.groups()).as("seed %d", history).allMatch(spread);
+        }
+    }
+
     private static final class World {
         final RandomGenerator random;
         final Set<String> gone = new TreeSet<>();
@@ -104,7 +167,7 @@ class PlannerTest {
         }
 
         void addNode() {
-            put(new NodeInfo("n" + state.nodes().size(), "", "", "", true, false));
+            put(new NodeInfo("n" + state.nodes().size(), "", "", "", "", true, false));
         }
 
         void put(NodeInfo node) {
@@ -115,7 +178,7 @@ class PlannerTest {
 
         void bringUp(NodeInfo node) {
             gone.remove(node.name());
-            put(new NodeInfo(node.name(), "", "", "", true, node.draining()));
+            put(new NodeInfo(node.name(), "", "", "", node.zone(), true, node.draining()));
         }
 
         void createIndex(int shards, int replicas) {
@@ -199,6 +262,17 @@ class PlannerTest {
             while (Layout.takers(state).size() < 3) {
                 addNode();
             }
+            settle();
+        }
+
+        long sets() {
+            return state.dataGroups()
+                    .map(group -> Set.copyOf(group.members()))
+                    .distinct()
+                    .count();
+        }
+
+        void settle() {
             int rounds = 0;
             do {
                 finishMoves(1);

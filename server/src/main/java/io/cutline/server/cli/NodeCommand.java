@@ -58,6 +58,9 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
     int sqlPort = Layout.DEFAULT_SQL_PORT;
 
+    @Option(names = "--zone", description = "What it may fail together with. A shard's copies go to different zones.")
+    String zone = "";
+
     @Option(
             names = "--rebuild-after",
             paramLabel = "TIME",
@@ -76,6 +79,7 @@ final class NodeCommand implements Callable<Integer> {
                 host + ":" + port,
                 host + ":" + httpPort,
                 host + ":" + sqlPort,
+                zone,
                 seeds,
                 rebuildAfter);
         Node node =

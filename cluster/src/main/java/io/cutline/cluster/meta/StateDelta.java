@@ -1,0 +1,75 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.NodeInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What turns one state into another.
+ *
+ * @param indices those that are new, or differ in more than their groups
+ */
+record StateDelta(
+        long version,
+        List<NodeInfo> nodes,
+        List<String> goneNodes,
+        List<IndexInfo> indices,
+        List<String> goneIndices,
+        List<GroupChange> groups,
+        GroupInfo metadata) {
+
+    static StateDelta between(ClusterState from, ClusterState to) {
+        List<IndexInfo> indices = new ArrayList<>();
+        List<GroupChange> groups = new ArrayList<>();
+        for (IndexInfo index : changed(from.indices(), to.indices())) {
+            from.index(index.name())
+                    .filter(old -> old.groups().size() == index.groups().size()
+                            && old.withGroups(index.groups()).equals(index))
+                    .ifPresentOrElse(old -> groups.addAll(changes(old, index)), () -> indices.add(index));
+        }
+        return new StateDelta(
+                to.version(),
+                changed(from.nodes(), to.nodes()),
+                gone(from.nodes(), to.nodes()),
+                indices,
+                gone(from.indices(), to.indices()),
+                groups,
+                to.metadata());
+    }
+
+    private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
+        return IntStream.range(0, to.groups().size())
+                .mapToObj(i -> new GroupChange(from.groups().get(i), to.groups().get(i)))
+                .filter(change -> !change.from().equals(change.to()))
+                .toList();
+    }
+
+    private static <T> List<T> changed(Map<String, T> from, Map<String, T> to) {
+        return to.entrySet().stream()
+                .filter(entry -> !entry.getValue().equals(from.get(entry.getKey())))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private static List<String> gone(Map<String, ?> from, Map<String, ?> to) {
+        return from.keySet().stream().filter(name -> !to.containsKey(name)).toList();
+    }
+
+    ClusterState applyTo(ClusterState from) {
+        Map<String, NodeInfo> newNodes = new TreeMap<>(from.nodes());
+        goneNodes.forEach(newNodes::remove);
+        nodes.forEach(node -> newNodes.put(node.name(), node));
+        Map<String, IndexInfo> newIndices = new TreeMap<>(
+                groups.isEmpty() ? from.indices() : from.withChanges(groups).indices());
+        goneIndices.forEach(newIndices::remove);
+        indices.forEach(index -> newIndices.put(index.name(), index));
+        return new ClusterState(version, newNodes, newIndices, metadata);
+    }
+}

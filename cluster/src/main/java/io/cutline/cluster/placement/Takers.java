@@ -1,0 +1,68 @@
+package io.cutline.cluster.placement;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds the node that should get a copy of one index, without looking at every node for every group. */
+final class Takers {
+    private final ClusterState state;
+    private final Spread copies;
+    private final Tally arrivals;
+    private final Map<Set<String>, Set<String>> completions;
+    private final Map<String, List<String>> zones;
+    private boolean sorted;
+
+    /** {@code completions} gives the nodes that some group has beside a set of others. */
+    Takers(ClusterState state, Spread copies, Tally arrivals, Map<Set<String>, Set<String>> completions) {
+        this.state = state;
+        this.copies = copies;
+        this.arrivals = arrivals;
+        this.completions = completions;
+        zones = Layout.takers(state).stream()
+                .collect(Collectors.groupingBy(state::zoneOf, TreeMap::new, Collectors.toCollection(ArrayList::new)));
+    }
+
+    Spread copies() {
+        return copies;
+    }
+
+    /** Notes that a group's target has changed. */
+    void retarget(GroupInfo group, List<String> target) {
+        group.target().forEach(node -> copies.add(node, -1));
+        target.forEach(node -> copies.add(node, 1));
+        target.stream().filter(node -> !group.members().contains(node)).forEach(node -> arrivals.add(node, 1));
+        sorted = false;
+    }
+
+    /**
+     * The node to join those {@code staying}: of the emptiest zone the lightest, and of those one that makes no new set
+     * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the copy twice.
+     */
+    Optional<String> best(GroupInfo group, List<String> staying) {
+        Comparator<String> lightest = copies.lightestFirst().thenComparing(arrivals.fewestFirst());
+        if (!sorted) {
+            zones.values().forEach(zone -> zone.sort(lightest));
+            sorted = true;
+        }
+        Set<String> familiar = completions.getOrDefault(Set.copyOf(staying), Set.of());
+        Predicate<String> outside = node -> !group.target().contains(node);
+        return Stream.concat(
+                        familiar.stream().filter(outside),
+                        zones.values().stream().flatMap(zone -> zone.stream().filter(outside).findFirst().stream()))
+                .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
+                        .thenComparing(copies.lightestFirst())
+                        .thenComparing(node -> !familiar.contains(node))
+                        .thenComparing(arrivals.fewestFirst()))
+                .filter(node -> arrivals.get(node) < Planner.MAX_ARRIVALS_PER_NODE);
+    }
+}

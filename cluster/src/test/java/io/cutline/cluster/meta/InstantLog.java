@@ -1,0 +1,73 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftHost;
+import io.cutline.core.rpc.Scheduler;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A host whose one copy always leads, and commits each entry a millisecond later. */
+final class InstantLog implements RaftHost, RaftCopy {
+    private final Scheduler scheduler;
+    private Machine machine;
+    private long index;
+
+    InstantLog(Scheduler scheduler) {
+        this.scheduler = scheduler;
+    }
+
+    @Override
+    public RaftCopy open(UUID group, Path folder, List<String> members, Machine opened, Consumer<Throwable> onFailure) {
+        machine = opened;
+        return this;
+    }
+
+    @Override
+    public Status status() {
+        return new Status(role(), 1, Optional.empty(), List.of(), index, index);
+    }
+
+    @Override
+    public Role role() {
+        return Role.LEADER;
+    }
+
+    @Override
+    public CompletableFuture<Object> submit(long term, byte[] entry) {
+        return CompletableFuture.supplyAsync(
+                () -> ((MetadataMachine) machine).apply(new Machine.Position(term, ++index), entry),
+                task -> scheduler.schedule(Duration.ofMillis(1), task));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmLeadership(long term) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public void expectMembers(List<String> members, List<String> target) {}
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<String> members) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(String node) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Void> forceMembers(List<String> survivors) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {}
+}
