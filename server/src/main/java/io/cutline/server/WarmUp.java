@@ -20,6 +20,9 @@ final class WarmUp {
     private static final Duration JOIN_LIMIT = Duration.ofSeconds(3);
     private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(8);
 
+    /** Every node of a large cluster may be a seed. */
+    private static final int SEEDS_ASKED = 7;
+
     private WarmUp() {}
 
     /** Rehearses what the seeds have just run. In a new or idle cluster that is nothing, and takes no time. */
@@ -38,6 +41,7 @@ final class WarmUp {
 
     private static List<RecentQueries.Sample> ask(ClusterNode cluster, List<String> seeds) {
         List<CompletableFuture<List<RecentQueries.Sample>>> replies = seeds.stream()
+                .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
                         .callAddress(seed, Rehearsal.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
                         .handle((reply, failure) -> failure == null ? reply.all() : List.<RecentQueries.Sample>of()))
