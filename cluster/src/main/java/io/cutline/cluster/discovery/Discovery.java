@@ -16,10 +16,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -59,6 +61,7 @@ public final class Discovery implements AutoCloseable {
     private volatile ClusterState lastState = ClusterState.EMPTY;
     private int roundsAdrift;
     private int nextSeed;
+    private volatile Set<String> justGreeted = Set.of();
     private long complainedNanos = startNanos;
     private boolean closed;
 
@@ -105,13 +108,13 @@ public final class Discovery implements AutoCloseable {
         return refused;
     }
 
-    /** Takes in a new state. Only an address that changed is learned, since a greeting may have told of a newer one. */
+    /** Takes in a new state. Its addresses replace a roster's, but a node that has just greeted may have told of a newer one. */
     public void update(ClusterState state) {
         for (NodeInfo node : state.nodes().values()) {
             NodeInfo before = lastState.nodes().get(node.name());
-            if (before == null) {
-                transport.learnIfUnknown(node.name(), node.transport());
-            } else if (!before.transport().equals(node.transport()) || (node.up() && !before.up())) {
+            if (before == null
+                    ? !justGreeted.contains(node.name())
+                    : !before.transport().equals(node.transport()) || (node.up() && !before.up())) {
                 transport.learn(node.name(), node.transport());
             }
         }
@@ -175,12 +178,12 @@ public final class Discovery implements AutoCloseable {
     }
 
     private void actOn(Round round) {
-        round.cluster().stream()
-                .flatMap(cluster -> round.peersIn(cluster).stream())
-                .forEach(peer -> {
-                    transport.learn(peer.name(), peer.address());
-                    peer.roster().ifPresent(this::adopt);
-                });
+        List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
+        justGreeted = peers.stream().map(Hello::name).collect(Collectors.toSet());
+        peers.forEach(peer -> {
+            transport.learn(peer.name(), peer.address());
+            peer.roster().ifPresent(this::adopt);
+        });
         round.founding().filter(founded -> hasListenedEnough(founded, round)).ifPresent(founded -> {
             LOG.info(
                     "Founding cluster {} with voters {}",
