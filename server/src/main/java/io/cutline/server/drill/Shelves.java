@@ -55,7 +55,8 @@ final class Shelves implements Catalog, Cuts, AutoCloseable {
         state = new ClusterState(
                 1,
                 NODES.stream()
-                        .collect(Collectors.toMap(name -> name, name -> new NodeInfo(name, "", "", "", "", true, false))),
+                        .collect(Collectors.toMap(
+                                name -> name, name -> new NodeInfo(name, "", "", "", "", true, false))),
                 Stream.of(Library.values()).collect(Collectors.toMap(Library::table, Shelves::describe)));
     }
 
