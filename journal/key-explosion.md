@@ -129,6 +129,59 @@ One run each of 30 s; 137 answers were replayed, 27 of them aggregates, and all 
 
 So the seconds above were mostly cold nodes or a busier machine. The aggregate meets its target here. The light queries still miss 150 ms.
 
+## On quieter machines
+
+Everything above was timed beside other work. The next figures are from six virtual machines of 4 cores, about 1 ms apart, whose speed
+drifted by half within the hour. [results/explosion.txt](../results/explosion.txt) has the runs.
+
+**The first surprise was that little was wrong with the aggregate.** Unchanged, it took 0.26 to 0.40 s alone, and beside the writes 0.34 s, with the light
+queries at a p99 of 120 ms. What missed was its first run, at 2.9 s, and the [export](exports.md). So we did not build the two designs
+listed above as not tried. We removed what the profile showed instead:
+
+- **A share's suppliers were encoded and decoded on their own node.** That made 330,000 new strings, which lived just long enough to be
+  promoted. Such pages now hold the dictionary's own strings (50cb203).
+- **Heavy requests began in the light queries' queue.** Every request got a first turn of 50 ms there, and six shares reach a node together. A
+  request that has a filter, several batches or a page behind it now goes straight to the heavy queue, and takes the free cores at once.
+- **A keyword's test against the filter was a mispredicted branch.** The first word is now tested for 64 keywords without one (602fbfd).
+
+### The first run
+
+It has to build the columns: about 2.3 million dictionary entries on each node, and the orders' postings.
+
+| change | first run, once each |
+| --- | --- |
+| none | 2.85 s |
+| the suppliers' columns are built by all cores, and not by one | 2.31 s |
+| keywords enter the dictionary 512 at a time, so that their cache misses overlap | 2.02 s, and on another load about 2.3 |
+| shares visit shards in different orders, and do not queue behind one builder (68f254a) | about 2.1 s |
+| the filter's bulk test is repeated as the dictionary grows (afebc85) | 2.30 s |
+
+The last two removed what they aimed at, or should have, and show no gain in time. The profile of the last says why: of 6.1 CPU-seconds on a node,
+the query had 2.0. Merges left over from the load had 1.4, the compilers 1.0 and the collector 0.8.
+
+The design that avoids the work is to build every keyword column during the load. We did not build it. Dictionaries share one budget and are not
+evicted, so a field of unique values that nobody queries could leave no room for the join's key.
+
+### How heavy work yields
+
+Once the machines had slowed, one run in two had light queries over 150 ms, so we tried two stronger ways beside the separate queue. Both were
+a few lines behind a switch, and neither was committed. Six aggregates at once every 3 s, beside the writes, in alternating runs:
+
+| heavy scans get | the six take, median round | `search` p99 | `buyer` p99 |
+| --- | --- | --- | --- |
+| **their own queue, and all the cores** | 1.9, 1.9, 1.9 s | 94, 89, 81 ms | 186, 207, 180 ms |
+| half the cores | 2.3, 2.9, 2.6 s | 86, 116, 82 ms | 138, 156, 228 ms |
+| a low priority in the operating system | 1.7, 1.8 s | 74, 74 ms | 183, 180 ms |
+
+Holding cores back slows the big joins by a third for no clear gain. A low priority helps `search` a little, but needs a JVM flag, and only root may
+raise a thread's priority again. Neither cures `buyer`. We guess that its tail is the few buyers who have tens of thousands of orders, but did not check.
+
+### One Bloom filter
+
+Each segment had a filter of its ids, of one word a key, with code of its own. At the same 8 bits a key the join's filter passes as many strangers
+(1 in 30 against 1 in 29), and a test took 50 ns against 43 over a thousand filters, on a busy machine. That is a few milliseconds a second for the whole cluster, so it
+replaced the other (602fbfd). The other way round would not do: with 24 bits, one word passes 1 in 530, and four pass 1 in 4,400.
+
 ## Tests
 
 `KeyExplosionTest` runs every kind of join, from either side, with string, 64-bit and composite keys, hot and repeated keys, both
@@ -144,8 +197,10 @@ left untested.
 bin/cutline cluster start --nodes 6 --dir explosion --heap 2500m
 bin/cutline bench --cluster explosion --profile explosion --replicas 0 --seed 1 --load-only
 harness/scripts/key-costs.py explosion
-java -cp "build/$(cat build/harness.last)/*" harness/scripts/ExportRate.java 127.0.0.1:5440 10
+java -cp "build/$(cat build/harness.last)/*" harness/scripts/ExportRate.java 127.0.0.1 5440 9240 10
 bin/cutline bench --cluster explosion --skip-load --query buyer=100,search=50,aggregate=1 --join-rate 50 --write-rate 0
 ```
+
+`harness/scripts/explosion.py FOLDER 0-23 24-31` starts a cluster of its own and times every target.
 
 Start the nodes with `CUTLINE_JAVA_OPTS="-Dcutline.share_rows=1000000000 -Dcutline.query_memory=3000000000"` and a larger heap for the undivided figures.
