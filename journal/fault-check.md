@@ -79,7 +79,7 @@ election thread then died storing the term. Nothing noticed, and the group was s
 space came back. Such a copy now fails and is reopened (9af5c68). It took the `schema` clients to show it: an old group
 needs no roll call for one full disk.
 
-**8. An answer older than `max_staleness`** (seed 66, twice: 31.4 and 31.7 s). Since 86851cc a node that is out of touch waits 2 s for a
+**8. An answer older than `max_staleness`** (31.4 and 31.7 s with seed 66, and 30.2 s with seed 62). Since 86851cc a node that is out of touch waits 2 s for a
 fresher cut. The limit was tested as of the query's arrival, and `age_ms` was taken after the wait. This is not fixed yet.
 
 ## What was wrong with the check
