@@ -71,7 +71,8 @@ final class CutBoard implements Cuts {
                 .filter(_ -> withLostWrites(wanted).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
                 .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
-                .filter(found -> found.ageAt(waiter.sinceNanos()).compareTo(wanted.maxStaleness()) <= 0)
+                .filter(found -> found.beforeNanos() > waiter.sinceNanos()
+                        || found.ageAt(scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
                 .filter(_ -> !expectsFresher(waiter));
     }
 

@@ -77,6 +77,14 @@ class CutServiceTest {
     }
 
     @Test
+    void aCutThatPassesMaxStalenessWhileTheQueryWaitsIsNotServed() {
+        world.sim.network().block("n0", "n1");
+        world.sim.run(Duration.ofSeconds(5));
+        var wanted = new Cuts.Wanted(world.wanted(false, "a").indices(), 0, false, Duration.ofSeconds(6));
+        assertThatThrownBy(() -> acquire(wanted, Duration.ofSeconds(15))).hasMessageContaining("cutline.max_staleness");
+    }
+
+    @Test
     void aQuickElectionLeavesNoIndexOutOfAnyCut() {
         world.node("n4").crash();
         world.sim.after(
