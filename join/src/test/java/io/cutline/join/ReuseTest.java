@@ -13,6 +13,7 @@ import io.cutline.join.Execution.Reuse;
 import io.cutline.join.plan.Plan;
 import io.cutline.join.reuse.Repeat;
 import io.cutline.join.reuse.ReuseSettings;
+import io.cutline.join.worker.ScanReply;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -20,11 +21,14 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a repeat costs, and the cases in which patching naively would be wrong. Each answer is compared with an ordinary run's. */
 @Timeout(120)
@@ -84,20 +88,29 @@ class ReuseTest {
     void answersShareTheChangesThatOneOfThemFetched() throws IOException {
         start(new ReuseSettings(1 << 30, 1, true));
         Plan few = Plans.count(Plans.scan("orders", 10));
+        Plan fewer = Plans.count(Plans.scan("orders", 9));
         Plan more = Plans.count(Plans.scan("orders", 20));
         keep(few);
         keep(more);
+        keep(fewer);
         put("orders", 15, "s1", 5);
-        assertThat(ask(few).docsVisited()).containsEntry("orders", 2L);
+        Cut between = cluster.cut();
+        put("orders", 16, "s1", 6);
+        assertThat(ask(few).docsVisited()).containsEntry("orders", 4L);
         assertThat(ask(more).docsVisited()).containsEntry("orders", 0L);
+        Ran earlier = run(cluster.repeat(ASKER, fewer, List.of(), between));
+        assertThat(earlier.rows()).containsExactly(List.of(10L));
+        assertThat(earlier.stats().reuse()).isEqualTo(Reuse.PATCHED);
     }
 
-    @Test
-    void aLimitIsFilledAgainWhenItsSpareRowsHaveGone() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLimitIsFilledAgainWhenItsSpareRowsHaveGone(boolean bestFirst) throws IOException {
         start();
         Plan best = new Plan.Sort(JOINED, List.of(new SortKey(1, true, true)), literal(null), literal(3L));
         keep(best);
-        for (int id = 1949; id > 1900; id--) {
+        for (int i = 0; i < 50; i++) {
+            int id = bestFirst ? 1949 - i : 1900 + i;
             cluster.write("orders", List.of(new Write.Delete("" + id, Optional.empty())));
             assertThat(ask(best).reuse()).isEqualTo(Reuse.PATCHED);
         }
@@ -180,6 +193,28 @@ class ReuseTest {
     }
 
     @Test
+    void aScanOfChangesGoesOnElsewhereFromTheMiddleOfAShard() throws IOException {
+        cluster = new TestCluster(folder, TestCluster.settings(1), new ReuseSettings(1 << 30, 1, true));
+        cluster.create("orders", Plans.MAPPING, 1, 65_000);
+        cluster.load("orders", Collections.nCopies(20_000, List.of("s1", 1)));
+        Plan sum = sum(new Expr.Ref(1, Type.INTEGER), Type.BIGINT);
+        keep(sum);
+        cluster.load("orders", Collections.nCopies(20_000, List.of("s1", 3)));
+        AtomicInteger pages = new AtomicInteger();
+        cluster.network.loseReplies((_, reply) -> reply instanceof ScanReply.Page && pages.incrementAndGet() % 4 == 0);
+        assertThat(ask(sum).reuse()).isEqualTo(Reuse.PATCHED);
+    }
+
+    @Test
+    void twoRowsThatAppearTogetherAreJoined() throws IOException {
+        start();
+        keep(COUNT);
+        put("suppliers", 100, "new", 1);
+        put("orders", 2000, "new", 1);
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.PATCHED);
+    }
+
+    @Test
     void nothingIsKeptThatDoesNotFit() throws IOException {
         start(new ReuseSettings(10_000, 4, true));
         for (int i = 0; i < 3; i++) {
@@ -224,7 +259,11 @@ class ReuseTest {
     }
 
     private static Plan sum(Expr term) {
-        var call = new AggregateCall(AggregateCall.Kind.SUM, term.type(), List.of(0), false, -1);
+        return sum(term, term.type());
+    }
+
+    private static Plan sum(Expr term, Type type) {
+        var call = new AggregateCall(AggregateCall.Kind.SUM, type, List.of(0), false, -1);
         return new Plan.Aggregate(new Plan.Project(Plans.scan("orders", 100), List.of(term)), List.of(), List.of(call));
     }
 

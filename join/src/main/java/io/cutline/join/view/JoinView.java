@@ -5,7 +5,6 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.join.plan.Plan;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -111,21 +110,18 @@ final class JoinView implements View {
                     : Expr.TRUE;
             if (keepsLeft()) {
                 onLeft = left.changes(ofLeft, pass);
-                onRight = right.changesThatMatch(left, onLeft, ofRight, pass);
+                onRight = right.changesThatMatch(left, ofRight, pass);
             } else {
                 onRight = right.changes(ofRight, pass);
                 boolean needsPartner = kept == Kept.RIGHT && !Pairs.keepsUnmatched(join);
-                onLeft =
-                        needsPartner ? left.changesThatMatch(right, onRight, ofLeft, pass) : left.changes(ofLeft, pass);
+                onLeft = needsPartner ? left.changesThatMatch(right, ofLeft, pass) : left.changes(ofLeft, pass);
             }
             onRight.remove(Keys.Special.UNMATCHABLE);
         }
 
         void updateKept() {
             if (kept == Kept.LEFT_AND_MATCHES) {
-                Map<Object, Bag> known = new HashMap<>(onRight);
-                known.keySet().removeIf(key -> !left.kept().containsKey(key));
-                right.keep(known);
+                right.keep(onRight);
                 right.keep(
                         right.fetch(keyValues(left, onLeft, key -> !left.kept().containsKey(key)), Expr.TRUE, pass));
             }

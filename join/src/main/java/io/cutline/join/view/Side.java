@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** One input of a join: its changes by key, and such of its rows as are kept. */
@@ -27,8 +26,7 @@ final class Side {
     private final Map<Object, Bag> kept = new HashMap<>();
     private long bytes;
 
-    /** Null until the other side asks. */
-    private KeyBits bits;
+    private KeyBits bits = new KeyBits(0);
 
     Side(Plan plan, Keys keys, boolean counted, Views views) {
         this.plan = plan;
@@ -43,25 +41,15 @@ final class Side {
         return byKey(view.advance(pass, new Interest(wanted)), _ -> true, pass);
     }
 
-    /** The same, under the keys that the other side keeps or has changes for. Most changes to a large side are under none. */
-    Map<Object, Bag> changesThatMatch(Side other, Map<Object, Bag> onOther, Expr wanted, Pass pass) {
+    /**
+     * The same, under the keys that the other side had at the old cut. Most changes to a large side are under none. Under a key
+     * that is new there, this side is fetched as it is now, and how it got there does not matter.
+     */
+    Map<Object, Bag> changesThatMatch(Side other, Expr wanted, Pass pass) {
         Optional<Interest.Sieve> sieve = keys.columns().size() == 1
-                ? Optional.of(new Interest.Sieve(keys.columns().getFirst(), other.bitsWith(onOther.keySet())))
+                ? Optional.of(new Interest.Sieve(keys.columns().getFirst(), other.bits))
                 : Optional.empty();
-        return byKey(
-                view.advance(pass, new Interest(wanted, sieve)),
-                key -> other.kept.containsKey(key) || onOther.containsKey(key),
-                pass);
-    }
-
-    /** It must be told of every key before that is kept. */
-    private KeyBits bitsWith(Set<Object> more) {
-        if (bits == null || bits.isCrowded()) {
-            bits = new KeyBits(kept.size() + more.size());
-            kept.keySet().forEach(bits::add);
-        }
-        more.forEach(bits::add);
-        return bits;
+        return byKey(view.advance(pass, new Interest(wanted, sieve)), other.kept::containsKey, pass);
     }
 
     private Map<Object, Bag> byKey(List<Changes> pieces, Predicate<Object> interesting, Pass pass) {
@@ -107,6 +95,7 @@ final class Side {
         changes.forEach((key, change) -> {
             if (key != Keys.Special.UNMATCHABLE) {
                 Bag rows = kept.computeIfAbsent(key, _ -> new Bag());
+                bits.add(key);
                 bytes -= rows.sizeInBytes();
                 rows.add(change, 1);
                 bytes += rows.sizeInBytes();
@@ -115,6 +104,10 @@ final class Side {
                 }
             }
         });
+        if (bits.isCrowded()) {
+            bits = new KeyBits(kept.size());
+            kept.keySet().forEach(bits::add);
+        }
         memory.set(bytes);
     }
 
