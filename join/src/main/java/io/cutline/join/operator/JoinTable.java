@@ -7,6 +7,8 @@ import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -42,6 +44,7 @@ public final class JoinTable implements Table {
     private final Chains chains;
     private final long bytes;
     private KeyIndex index;
+    private Function<Batch, int[]> finder;
 
     private JoinTable(Chains chains) {
         this(chains, sizeInBytes(chains.rows()), null);
@@ -153,6 +156,20 @@ public final class JoinTable implements Table {
 
     /** For each of these keys, the first row that has it, or -1. */
     int[] firstMatches(Batch keys) {
+        return finder().apply(keys);
+    }
+
+    private synchronized Function<Batch, int[]> finder() {
+        if (finder == null) {
+            Optional<DenseKeys> dense =
+                    chains.keys().size() == 1 ? DenseKeys.of(keyColumn(0), chains.first()) : Optional.empty();
+            finder = dense.isPresent() ? dense.get()::find : this::findByHash;
+            index = dense.isPresent() ? null : index;
+        }
+        return finder;
+    }
+
+    private int[] findByHash(Batch keys) {
         int[] matches = Repeats.numbers(keys, index()::find);
         int[] first = chains.first();
         for (int i = 0; i < matches.length; i++) {
