@@ -15,7 +15,7 @@ final class ShortlistCosts {
 
     private static final double PER_SHORTLISTED_ROW = 3000;
     /** A shortlist looks into every segment and tail, where a short list of keys reads a few projections. */
-    private static final double PER_SHARD = 6000;
+    private static final double PER_SHARD = 10_000;
 
     private static final double PER_SKETCH = 700_000;
     private static final double PER_SKETCHED_KEY = 100;
