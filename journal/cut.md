@@ -75,6 +75,9 @@ cut against true time. No seed fails. Of 100 seeds, this many catch each planted
 | each shard's newest reader | 100 |
 | a new assembler ignores the last one's cuts | 93 |
 
+Those counts are from the first version. The second has since fallen to about 3, probably because the ledger's later check for lost
+writes stops such a run before it tears. [Relaying](control-plane.md#cuts) has the present counts.
+
 ## What it rests on
 
 Between the probes on either side of an instant, at most a few seconds apart, two clocks do not part by more than 200

@@ -72,7 +72,6 @@ of them an index of 12 shards opened in 3.5 s, and a deletion was acknowledged b
 
 ## Known limits
 
-- Each change sends the whole state to every node: 3.8 KB with 110 nodes and 12 groups. At a thousand nodes and
-  hundreds of groups it will want deltas.
-- Health asks every node each time. That keeps it current, and makes it too dear to poll fast on a large cluster.
+- Each change sent the whole state to every node: 3.8 KB with 110 nodes and 12 groups. [It has deltas now](control-plane.md).
+- Health asks every node each time, through a tree. That keeps it current, and makes it too dear to poll fast on a large cluster.
 - The seeds of a cluster must be given the same list. Nothing checks that.

@@ -36,6 +36,8 @@ overall one. That is why planning ends. `PlannerTest` runs random histories of n
 5,000 of them every one came to rest with no node two copies ahead of another, per index or overall. Leaders are only
 locally even: no leader has two groups more than one of its followers. Balance counts groups and ignores their bytes.
 
+Since then the ring has become the same for all indices, and has learned of zones: see [control-plane.md](control-plane.md#placement).
+
 ## When a copy may start empty
 
 A copy of a group that has ever had a leader starts empty only if some peer reports an intact copy. That one rule covers

@@ -85,7 +85,10 @@ final class Assembler {
         if (ticks++ % (PlantedBug.RARE_CUTS.isPlanted() ? 40 : 2) == 0) {
             unasked.addLast(new Round(now));
         }
-        List<String> nodes = List.copyOf(state.nodes().keySet());
+        // A cluster that is forming has enough to do, and no cuts to make.
+        List<String> nodes = openIndices(state).isEmpty()
+                ? List.of()
+                : List.copyOf(state.nodes().keySet());
         branches.probe(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state)));
         while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
             ask(nodes, unasked.removeFirst());

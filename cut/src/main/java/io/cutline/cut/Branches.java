@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One node's dealings with those below it in the tree, be it the assembler or a relay. Each call names the nodes that
@@ -22,6 +23,9 @@ import java.util.function.Consumer;
  * question as if the assembler had probed it, with a wider bracket, and a relay that fails can only lose answers.
  */
 final class Branches {
+    /** Bounds the children of a node, however many others are late. */
+    private static final int MAX_DEPUTIES = 4;
+
     /** A question that some branches could not be asked yet, as their clocks were not bracketed. */
     private record Inquiry(
             long early,
@@ -54,13 +58,35 @@ final class Branches {
     }
 
     private List<Tree.Branch> branches(List<String> nodes) {
-        long now = scheduler.nanoTime();
-        // Or a relay that is taken back would date cuts by the readings of its last turn.
-        links.values().removeIf(link -> now - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
-        return tree.branches(
-                nodes,
-                head -> catalog.state().isUp(head)
-                        && (!links.containsKey(head) || links.get(head).isFit()));
+
+        List<Tree.Branch> branches = new ArrayList<>();
+        tree.branches(nodes).forEach(branch -> route(branch, branches));
+        return branches;
+    }
+
+    /**
+     * A deputy gets the same list as the head would have, with itself in it, so nothing changes further down. Those passed
+     * over are still probed, to see when they are fit again.
+     */
+    private void route(Tree.Branch branch, List<Tree.Branch> routes) {
+        if (branch.below().isEmpty() || isFit(branch.head())) {
+            routes.add(branch);
+            return;
+        }
+        List<String> deputies = tree.deputies(branch)
+                .filter(catalog.state()::isUp)
+                .limit(MAX_DEPUTIES)
+                .toList();
+        String chosen = deputies.stream().filter(this::isFit).findFirst().orElse(branch.head());
+        Stream.concat(Stream.of(branch.head()), deputies.stream().takeWhile(deputy -> !deputy.equals(chosen)))
+                .filter(node -> !node.equals(chosen))
+                .forEach(node -> routes.add(new Tree.Branch(node, List.of())));
+        routes.add(new Tree.Branch(chosen, branch.below()));
+    }
+
+    private boolean isFit(String node) {
+        return catalog.state().isUp(node)
+                && (!links.containsKey(node) || links.get(node).isFit());
     }
 
     void probe(List<String> nodes, CutCalls.Troubles troubles) {
@@ -88,6 +114,7 @@ final class Branches {
                         scheduler.execute(() -> link.answered(sent, received, reading, bestNanos));
                     });
         }
+        links.values().removeIf(link -> now - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
         inquiries.removeIf(this::pursue);
     }
 

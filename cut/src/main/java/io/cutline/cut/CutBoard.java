@@ -97,7 +97,12 @@ final class CutBoard implements Cuts {
     }
 
     synchronized void add(DatedCut arrived) {
-        cuts.put(arrived.cut().id(), arrived);
+        // A relay that has just taken over has only old readings, and what was before an earlier cut was before this
+        // one.
+        long beforeNanos = cuts.headMap(arrived.cut().id()).values().stream()
+                .mapToLong(DatedCut::beforeNanos)
+                .reduce(arrived.beforeNanos(), Math::max);
+        cuts.put(arrived.cut().id(), new DatedCut(arrived.cut(), beforeNanos));
         Collection<IndexInfo> indices = catalog.state().indices().values();
         for (DatedCut dated : List.copyOf(cuts.headMap(cuts.lastKey()).values())) {
             if (newestCovering(indices.stream().filter(dated.cut()::covers).toList())

@@ -30,7 +30,7 @@ final class Link {
         return roundTripNanos;
     }
 
-    /** If no sibling is prompt the trouble is likely here, and taking on their children would add to it. */
+    /** If no sibling is prompt the trouble is likely here, and no deputy would do better. */
     void probing(long nowNanos, boolean aSiblingIsPrompt) {
         probedNanos = nowNanos;
         shunnedProbesLeft = aSiblingIsPrompt && probesSincePrompt >= LATE_PROBES

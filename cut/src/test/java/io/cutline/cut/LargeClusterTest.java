@@ -3,6 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.relay.Tree;
+import io.cutline.cluster.state.NodeInfo;
 import io.cutline.shard.Shard;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,22 @@ class LargeClusterTest {
         assertThat(world.nodes)
                 .allMatch(node ->
                         world.cuts(node).acquire(world.wanted(false, "a", "b")).isDone());
+        assertThat(oldestMillis(world)).isLessThan(600);
+    }
+
+    @Test
+    void aThirdOfTheNodesBeingDownDoesNotBurdenTheRest() {
+        CutWorld world = world(216, 1, 1, new Tree(6));
+        Map<String, NodeInfo> nodes = new TreeMap<>(world.state.nodes());
+        for (String node : world.nodes.subList(3, 216)) {
+            if (world.sim.random().nextInt(3) == 0) {
+                world.node(node).crash();
+                nodes.put(node, nodes.get(node).asDown());
+            }
+        }
+        world.state = world.state.withNodes(nodes);
+        world.sim.run(Duration.ofSeconds(2));
+        assertThat(world.nodes).allMatch(node -> world.node(node).peers().size() < 20);
         assertThat(oldestMillis(world)).isLessThan(600);
     }
 

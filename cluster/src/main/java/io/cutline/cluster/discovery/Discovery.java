@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,6 +48,8 @@ public final class Discovery implements AutoCloseable {
     /** The most rounds from one greeting to the next. They must take less than {@link #ALONE_AFTER}. */
     private static final int MAX_STRIDE = 5;
 
+    private static final int MANY = 40;
+
     private final NodeInfo self;
     private final List<String> seeds;
     private final NettyTransport transport;
@@ -61,6 +64,7 @@ public final class Discovery implements AutoCloseable {
     private volatile ClusterState lastState = ClusterState.EMPTY;
     private int roundsAdrift;
     private int nextSeed;
+    private boolean metItsCluster;
     private volatile Set<String> justGreeted = Set.of();
     private long complainedNanos = startNanos;
     private boolean closed;
@@ -85,7 +89,11 @@ public final class Discovery implements AutoCloseable {
             boolean following =
                     leader.get().filter(node -> !node.equals(self.name())).isPresent();
             if (!refused.isDone() && (following || roundsAdrift % stride() == stride() - 1)) {
-                greetRound(following);
+                if (!following && mayBeOneOfMany()) {
+                    greetOne();
+                } else {
+                    greetRound(following);
+                }
             }
             roundsAdrift = following ? 0 : roundsAdrift + 1;
         });
@@ -93,9 +101,31 @@ public final class Discovery implements AutoCloseable {
 
     /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
     private int stride() {
-        boolean votes = roster.filter(known -> known.group().isOn(self.name())).isPresent();
-        int crowd = lastState.version() > 0 ? lastState.nodes().size() / 40 : roundsAdrift / 10;
-        return votes ? 1 : Math.min(1 + crowd, MAX_STRIDE);
+
+        int crowd = lastState.version() > 0 ? lastState.nodes().size() / MANY : roundsAdrift / 10;
+        return votes() ? 1 : Math.min(1 + crowd, MAX_STRIDE);
+    }
+
+    private boolean votes() {
+        return roster.filter(known -> known.group().isOn(self.name())).isPresent();
+    }
+
+    private boolean mayBeOneOfMany() {
+        return checked
+                && metItsCluster
+                && !votes()
+                && (lastState.version() == 0 || lastState.nodes().size() >= MANY);
+    }
+
+    /** Enough for a node that only waits for the voters to elect a leader, or for news of other voters. */
+    private void greetOne() {
+        List<String> addresses = Stream.concat(
+                        seeds.stream().limit(FEW_SEEDS), roster.orElseThrow().addresses().values().stream())
+                .distinct()
+                .toList();
+        String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
+        actOn(new Round(
+                hello(), List.of(), greet(List.of(address)).getFirst().stream().toList()));
     }
 
     /** The newest roster known. Empty until the one on disk has been checked against the seeds. */
@@ -180,6 +210,7 @@ public final class Discovery implements AutoCloseable {
     private void actOn(Round round) {
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
         justGreeted = peers.stream().map(Hello::name).collect(Collectors.toSet());
+        metItsCluster = metItsCluster || !peers.isEmpty();
         peers.forEach(peer -> {
             transport.learn(peer.name(), peer.address());
             peer.roster().ifPresent(this::adopt);

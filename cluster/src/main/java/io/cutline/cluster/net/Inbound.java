@@ -68,8 +68,11 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     .addListener(_ -> threads.get(hello.lane())
                             .register(channel)
                             .addListener(_ -> {
-                                channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
-                                outlet.send(new Frame.Welcome().encode());
+                                // A caller that grew tired of waiting has closed the channel, and emptied its pipeline.
+                                if (channel.isActive()) {
+                                    channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
+                                    outlet.send(new Frame.Welcome().encode());
+                                }
                             }));
         }
     }

@@ -56,8 +56,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     void connect(InetSocketAddress address) {
         thread.execute(() -> {
-            checks = thread.scheduleWithFixedDelay(
-                    this::checkSilence, CHECK_EVERY_MILLIS, CHECK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+            scheduleCheck();
             ChannelFuture connecting = new Bootstrap()
                     .group(thread)
                     .channel(NioSocketChannel.class)
@@ -155,8 +154,16 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         });
     }
 
+    /** On the same beat for all connections, so that many idle ones wake the thread no more often than one. */
+    private void scheduleCheck() {
+        long beatNanos = TimeUnit.MILLISECONDS.toNanos(CHECK_EVERY_MILLIS);
+        checks = thread.schedule(
+                this::checkSilence, beatNanos - Math.floorMod(System.nanoTime(), beatNanos), TimeUnit.NANOSECONDS);
+    }
+
     /** Counts checks and not time, so that a pause of this process is not blamed on the peer. */
     private void checkSilence() {
+        scheduleCheck();
         if (!awaitingWord && calls.isEmpty()) {
             return;
         }

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class KeptCopy {
     private static final Logger LOG = LoggerFactory.getLogger(KeptCopy.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+    private static final Duration LOOK_AT_REST_EVERY = Duration.ofMillis(400);
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(10);
 
     private final UUID id;
@@ -196,7 +197,8 @@ final class KeptCopy {
                 steward.stepDown(group);
                 retired.complete(null);
             }
-            orders.rest(LOOK_EVERY);
+            boolean atRest = whole && group.started() && !group.moving();
+            orders.rest(atRest ? LOOK_AT_REST_EVERY : LOOK_EVERY);
         }
     }
 

@@ -2,7 +2,7 @@ package io.cutline.cluster.relay;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Divides a list of nodes into branches, which their heads divide again. No node has more than {@code fanOut} children. */
 public record Tree(int fanOut) {
@@ -23,18 +23,11 @@ public record Tree(int fanOut) {
         return branches;
     }
 
-    /** As {@link #branches}, but the caller takes over the children of each head that is not fit. The rest keeps its shape. */
-    public List<Branch> branches(List<String> nodes, Predicate<String> fit) {
-        List<Branch> branches = new ArrayList<>();
-        for (Branch branch : branches(nodes)) {
-            if (branch.below().isEmpty() || fit.test(branch.head())) {
-                branches.add(branch);
-            } else {
-                branches.add(new Branch(branch.head(), List.of()));
-                branches.addAll(branches(branch.below(), fit));
-            }
-        }
-        return branches;
+    /** The nodes that may stand in for a branch's head, best first: those that head nothing, from all over the branch. */
+    public Stream<String> deputies(Branch branch) {
+        Stream<String> spaced = branches(branch.below()).reversed().stream()
+                .flatMap(each -> each.below().stream().limit(1));
+        return Stream.concat(spaced, branch.below().reversed().stream()).distinct();
     }
 
     /** The fewest levels that reach so many nodes. */
