@@ -35,7 +35,8 @@ The last is out eightfold, since a sample of 4 million orders that finds nothing
 loses to 60,000 suppliers, which is all that is asked of it. A wrong estimate costs time and never rows.
 
 There are no counts of distinct keys. A join is guessed to be on a key of the smaller index, and that guess is poor for
-many-to-many joins. The order of joins is the plan's; only the driving side of each is chosen here.
+many-to-many joins. The order of joins is the plan's; only the driving side of each is chosen here. [Other workloads](other-workloads.md)
+later brought one exception, and more work for the workers.
 
 ## How far keys go
 
@@ -96,5 +97,5 @@ at work, scan threads took 17 CPU-ms a join and coordinators 5. In one profile o
 was about 40% of a node, and the workers' join and aggregation 12%.
 
 Next to try: fetch the table's wide columns last; answer an anti join with a bitmap over the table's keys; fill
-independent tables at once; partial aggregates below a union. What outgrows memory is the subject of
+independent tables at once. What outgrows memory is the subject of
 [big joins](big-joins.md).

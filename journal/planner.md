@@ -89,7 +89,7 @@ subquery twelve deep, every level correlated with the outermost row.
 ### Still unlike PostgreSQL
 
 - An expression may be evaluated on a row that PostgreSQL would have skipped, and fail there. Divisions, casts from text
-  and a few functions are kept behind their guards (`Terms.isFragile`). Overflow is not, and neither is a subquery that
+  and a few functions are kept behind their guards (`Terms.isFragile`). Overflow is not, and neither is a correlated subquery that
   fails whatever the outer row is, or one whose guard is itself a subquery or a division. The outcome is an error, never
   other rows.
 - A bound on a join key is copied to the other side only across inner joins. Elsewhere the keys that the engine pushes
