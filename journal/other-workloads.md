@@ -33,7 +33,7 @@ and after is cfea9ec with the finer slices of 4c71aa5.
 | either end | `ON a = x OR b = x` had no key | a hash join for each alternative | 1,188 to 1,380 | 13 to 14 | 2.6 |
 | OR across sides | no side had a filter | each side gets the OR of its parts | 612 to 729 | 41 to 43 | 135 |
 | trade between two | the same | the same | 670 to 1,014 | 58 to 72 | 230 |
-| any ten | `LIMIT` with no order fetched a whole side | the [shortlist](top-k.md), with no order | 174 to 239 | 8 to 10 | 1.0 |
+| any ten | `LIMIT` with no order fetched a whole side | the shortlist, with no order | 174 to 239 | 8 to 10 | 1.0 |
 | the newest day | `at > (SELECT max...)` was a join | the subquery runs first; `max` is a top 1 | 132 to 210 | 12 to 17 | 14 |
 | count for each of a page | counted before the limit, as the order was text | the shortlist takes text | 56 to 91 | 14 to 39 | 0.9 |
 | left join, counted | every event went to the coordinator | aggregate before the join | 269 to 398 | 72 to 132 | 2,053 |
@@ -67,7 +67,15 @@ These were reasoned. No alternative was built.
 - Dropping a second long list of keys that nearly every row passes cut the documents visited by one share of `star, no filter`
   from 20 million to 2.2 million. The time barely moved.
 
+## Planning
+
+A light join of two indices, from one `pgbench` client with a random literal inline, took 0.9 ms, against PostgreSQL's 0.4. With a
+literal that the plan cache does not lift (`millis + 123`), so that every statement is planned afresh, it took 3.3 ms. Over HTTP,
+from Python and on a path that had served only 2,000 requests, the first form took 3.0 ms. We did not look into that.
+
 ## Still slower than PostgreSQL
+
+Once warm, 47 of the 66 queries are faster than PostgreSQL's, 10 are slower by at most 3 ms, and 9 by more. Among those:
 
 - **Light queries** take milliseconds where it takes a fraction of one: a round trip for each index, and a sample.
 - **Many groups.** A slice's partial aggregate is not merged with the node's others, so `busiest users` sent 2.8 million rows for
@@ -86,5 +94,5 @@ gave a wrong value. Refused, though arguably promised, and now answered: `count(
 with a subquery, and `AT TIME ZONE 'UTC'`. Three missing features gave another code than `0A000`. Still refused: casts to `real`,
 `char(n)`, `time` and `timestamp(0)`, a subquery in `LIMIT`, and rarer functions such as `overlay`, `format`, `gcd` and `to_char`.
 
-`count(DISTINCT (a, b))` is the first aggregate with two arguments. The [cache](reuse.md), written at the same time, reads only the
+`count(DISTINCT (a, b))` is the first aggregate with two arguments. The cache, written at the same time, reads only the
 first, and would have patched it wrongly. Reading the merge found that, not a test, and the cache now leaves such queries alone.
