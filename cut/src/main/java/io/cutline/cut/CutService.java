@@ -22,7 +22,6 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
 /** One node's part in cuts. It answers the assembler, is the assembler while it leads the metadata, and serves queries. */
@@ -39,7 +38,6 @@ public final class CutService implements Cuts {
     private final Retention retention;
     private final Branches branches;
     private final long clock;
-    private volatile LongConsumer arrivals = _ -> {};
     private Optional<Assembler> assembler = Optional.empty();
 
     public CutService(
@@ -73,11 +71,6 @@ public final class CutService implements Cuts {
         this.clock = random.nextLong();
     }
 
-    /** Has the listener told each new cut's id, on a network thread. Every node hears of one at nearly the same moment. */
-    public void onArrival(LongConsumer listener) {
-        arrivals = listener;
-    }
-
     /** Runs until the scheduler stops. */
     public void start() {
         transport.serve(CutCalls.PROBE, (_, probe) -> {
@@ -89,7 +82,6 @@ public final class CutService implements Cuts {
         });
         transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
         transport.serve(CutCalls.PUBLISH, (_, published) -> {
-            arrivals.accept(published.cut().id());
             if (published.before().clock() == clock) {
                 scheduler.execute(() -> {
                     branches.publish(

@@ -49,7 +49,6 @@ public final class Node implements AutoCloseable {
 
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
-    private final CollectionsInStep collections = new CollectionsInStep();
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
     private final DrillWhenLoaded drills = new DrillWhenLoaded();
     private final Ports ports = new Ports();
@@ -112,7 +111,6 @@ public final class Node implements AutoCloseable {
         reuse.close();
         drills.close();
         engine.close();
-        collections.close();
         cutThread.close();
         cluster.close();
         queryThread.close();
@@ -120,7 +118,6 @@ public final class Node implements AutoCloseable {
     }
 
     private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
-        cuts.onArrival(collections::onCut);
         cuts.start();
         WarmUp.run(cluster, config.seeds(), sessions);
         drills.start(cluster.shardStore(), config.data().resolve("drill"));
