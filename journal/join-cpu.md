@@ -128,3 +128,7 @@ rewound to before any projection was built. We had assumed that it covered them.
   travel to the coordinator and out again. Fetching them last was not built.
 - **Memory.** A projection takes about 60 bytes a row. `large` would need 2.5 GB a node for them, so a heap of 12 GB or more.
   With less, only some groups get one, and the rest scan as before. A cache that has once filled with cold columns builds none.
+
+## Later
+
+[light-joins.md](light-joins.md) goes on from here. Among other things, it reverses "by group and not by node".

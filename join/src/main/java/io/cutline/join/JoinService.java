@@ -45,8 +45,13 @@ public final class JoinService implements Engine, AutoCloseable {
         Worker worker = new Worker(
                 host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
         worker.serve(host.transport());
-        Admission admission =
-                new Admission(settings.maxRunning(), settings.maxQueued(), memory, settings.nodeMemoryBytes());
+        Admission admission = new Admission(
+                settings.maxRunning(),
+                settings.maxQueued(),
+                memory,
+                settings.nodeMemoryBytes(),
+                settings.cores(),
+                host.scheduler());
         coordinator = new Coordinator(
                 host,
                 settings,

@@ -37,13 +37,7 @@ final class DerivedCodecs {
         define(WireOut::writeString, WireIn::readString, String.class);
         define(WireOut::writeBytes, WireIn::readBytes, byte[].class);
         define(DerivedCodecs::writeLongs, DerivedCodecs::readLongs, long[].class);
-        define(
-                (WireOut out, int[] values) ->
-                        writeLongs(out, Arrays.stream(values).asLongStream().toArray()),
-                in -> Arrays.stream(readLongs(in))
-                        .mapToInt(value -> (int) value)
-                        .toArray(),
-                int[].class);
+        define(DerivedCodecs::writeInts, DerivedCodecs::readInts, int[].class);
         define(
                 (WireOut out, UUID id) -> {
                     out.writeLong(id.getMostSignificantBits());
@@ -229,6 +223,21 @@ final class DerivedCodecs {
                     }
                     return Collections.unmodifiableMap(map);
                 });
+    }
+
+    private static void writeInts(WireOut out, int[] values) {
+        out.writeCount(values.length);
+        for (int value : values) {
+            out.writeLong(value);
+        }
+    }
+
+    private static int[] readInts(WireIn in) {
+        int[] values = new int[in.readLength()];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = (int) in.readLong();
+        }
+        return values;
     }
 
     private static void writeLongs(WireOut out, long[] values) {

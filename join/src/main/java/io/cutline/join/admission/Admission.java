@@ -1,5 +1,6 @@
 package io.cutline.join.admission;
 
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.join.operator.Memory;
 
 /**
@@ -12,13 +13,15 @@ public final class Admission {
     /** A query is big once it holds more than this share of the node's memory for queries. */
     private static final int LIGHT_SHARE = 32;
 
+    final Pacer pacer;
     private final Line ordinary;
     private final Line big;
     private final Line shares;
     private final Memory node;
     private final long nodeBytes;
 
-    public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes) {
+    public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes, int cores, Scheduler scheduler) {
+        pacer = new Pacer(cores, scheduler);
         ordinary = new Line(maxRunning, maxQueued);
         big = new Line(BIG_PLACES, maxQueued);
         shares = new Line(BIG_PLACES, maxQueued);

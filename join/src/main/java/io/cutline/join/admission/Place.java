@@ -17,6 +17,7 @@ public final class Place {
     private final Line bigLine;
     private Line line;
     private Line.Ticket ticket;
+    private Runnable leavePacer = () -> {};
 
     Place(Admission admission, Line first, Line bigLine) {
         this.admission = admission;
@@ -27,7 +28,9 @@ public final class Place {
     /** Completes when the query may run. Whatever happens, {@link #leave} must follow. */
     public CompletableFuture<Void> queue() {
         ticket = line.enter();
-        return ticket.admitted;
+        return line == bigLine
+                ? ticket.admitted
+                : ticket.admitted.thenCompose(_ -> admission.pacer.enter()).thenAccept(over -> leavePacer = over);
     }
 
     /** The query's next turn in a queue will be among the big ones. */
@@ -66,5 +69,6 @@ public final class Place {
     /** Doing so again does nothing. */
     public void leave() {
         ticket.leave();
+        leavePacer.run();
     }
 }

@@ -14,6 +14,9 @@ final class Assignment {
     /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
     private static final double NEW_NODE_NANOS = 4e6;
 
+    /** Where every node has a queue, their waits differ by chance, and spreading a scan only lengthens them all. */
+    private static final double NEW_NODE_WAITS = 4;
+
     /** Enough to keep light scans away. A heavy one gains more from another node than it loses to a cold one. */
     private static final double ON_TRIAL_NANOS = 1e8;
 
@@ -23,6 +26,7 @@ final class Assignment {
     private final Dispatcher dispatcher;
     private final ClusterState state;
     private final double nanosPerShard;
+    private final double newNodeNanos;
     private final long nowNanos;
     private final Map<String, Double> busyNanos = new HashMap<>();
     private final Map<String, Integer> partsLeftByNode = new HashMap<>();
@@ -31,6 +35,7 @@ final class Assignment {
     Assignment(Dispatcher dispatcher, Pace pace) {
         this.dispatcher = dispatcher;
         state = dispatcher.catalog.state();
+        newNodeNanos = NEW_NODE_NANOS + NEW_NODE_WAITS * dispatcher.peers.usualWaitNanos();
         nanosPerShard = pace.nanosPerShard();
         nowNanos = dispatcher.scheduler.nanoTime();
     }
@@ -83,7 +88,7 @@ final class Assignment {
     /** Parts that a node lacks will need yet another. This node needs no message. */
     private double newNodeCost(String node, int partsLeft) {
         double shareLacked = 1 - (double) partsLeftByNode.get(node) / partsLeft;
-        return NEW_NODE_NANOS * (shareLacked + (node.equals(dispatcher.transport.self()) ? 0.5 : 1));
+        return newNodeNanos * (shareLacked + (node.equals(dispatcher.transport.self()) ? 0.5 : 1));
     }
 
     private double startingCost(String node) {

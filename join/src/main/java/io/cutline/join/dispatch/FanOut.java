@@ -208,6 +208,7 @@ public final class FanOut implements AutoCloseable {
         peer.heard();
         if (page.refusals().isEmpty()) {
             peer.delayed(Math.max(0, tookNanos - page.work().cpuNanos()));
+            dispatcher.peers.noteWait(page.work().busyNanos() - page.work().cpuNanos());
             pace.record(page.work(), asked.size(), tookNanos);
         } else {
             peer.delayed(tookNanos + FIRST_WATCH_NANOS);

@@ -16,9 +16,13 @@ final class Peers {
     private static final long PING_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     private static final int PINGS_TO_RECOVER = 3;
+    private static final double LEAST_WAIT_NANOS = 1e5;
     private static final double NANOS_PER_OPEN_REQUEST = 1e6;
     /** A bad record fades, or a node that is avoided could never clear it. */
     private static final double FADE_NANOS = 1e9;
+
+    /** Creeps towards the median, so that one slow node does not move it. A lost update does no harm. */
+    private volatile double usualWaitNanos = LEAST_WAIT_NANOS;
 
     private final Transport transport;
     private final Scheduler clock;
@@ -34,6 +38,16 @@ final class Peers {
 
     Peer get(String node) {
         return peers.computeIfAbsent(node, Peer::new);
+    }
+
+    /** How long requests have lately waited for a core, whichever node they went to. */
+    double usualWaitNanos() {
+        return usualWaitNanos;
+    }
+
+    void noteWait(long nanos) {
+        double usual = usualWaitNanos;
+        usualWaitNanos = Math.max(LEAST_WAIT_NANOS, usual * (nanos > usual ? 1.03 : 0.97));
     }
 
     final class Peer {

@@ -103,7 +103,8 @@ public final class Client {
 
     private Object poll(Duration patience) {
         try {
-            return inbox.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+            // A virtual thread's timeout is kept by another thread, which would be woken for each message.
+            return patience.equals(FOREVER) ? inbox.take() : inbox.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             return END;

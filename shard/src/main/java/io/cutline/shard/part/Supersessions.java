@@ -61,6 +61,11 @@ public final class Supersessions {
         return row >>> 6 < bits.length && (bits[row >>> 6] >>> row & 1) != 0;
     }
 
+    /** A bit for each row that is marked. For the writer's thread. */
+    public long[] copyOfBits() {
+        return marks.bits().clone();
+    }
+
     public boolean isVisible(int row, long seqNo) {
         return isVisible(marks, row, seqNo);
     }

@@ -65,7 +65,7 @@ final class Additions {
                 + texts.values().stream().mapToLong(Texts::bytes).sum()
                 + (long) Projection.TRACKING_BYTES_PER_ROW * size();
         Run.Keys keys = (wanted, _, rows, take) -> find(chains, wanted, rows, take);
-        return new Run(built, textsSoFar, rowOrigins, supersessions, keys, false);
+        return new Run(built, textsSoFar, rowOrigins, supersessions, keys);
     }
 
     /** As of the last snapshot. */

@@ -26,23 +26,31 @@ final class Projection {
     /** What the shards had been written through when {@code added} was taken. */
     private record Followed(long[] seqNos, Run added, long writes, long bytes) {}
 
+    private record Past(long[] seqNos, Settled sorted, Settled added) {}
+
     private final Set<SharedField> fields;
     private final Run sorted;
     private final long sortedBytes;
-    private final long[] sortedAt;
+    private final Past asSorted;
     private final int[] shards;
     private final List<RowsBySeqNo> rowsByMember;
     private final Change[] applied;
     private final Additions additions;
     /** Null once it could not follow a write. */
     private volatile Followed followed;
+    /** A second or two ago, which nearly every cut has passed. */
+    private volatile Past recent;
+
+    private Past newest;
 
     private Projection(
             List<LiveShard> members, Change[] at, SharedField key, Set<SharedField> fields, Run sorted, Sorter sorter) {
         this.fields = fields;
         this.sorted = sorted;
         applied = at;
-        sortedAt = appliedSeqNos();
+        asSorted = new Past(appliedSeqNos(), new Settled(sorted.origins().size()), new Settled(0));
+        recent = asSorted;
+        newest = asSorted;
         shards = members.stream().mapToInt(member -> member.settings().shard()).toArray();
         sortedBytes = sorter.bytes();
         rowsByMember = sorter.rowsByMember();
@@ -78,7 +86,7 @@ final class Projection {
     /** Its runs as some readers see them. Empty if one of them is older than it is. */
     List<RunReader> read(Selection selection) {
         long[] seqNos = selection.seqNos();
-        if (!reaches(seqNos, sortedAt)) {
+        if (!reaches(seqNos, asSorted.seqNos())) {
             return List.of();
         }
         Followed known = followed;
@@ -86,9 +94,14 @@ final class Projection {
             follow();
             known = followed;
         }
-        return known == null
-                ? List.of()
-                : List.of(new RunReader(known.added(), selection), new RunReader(sorted, selection));
+        if (known == null) {
+            return List.of();
+        }
+        Past lately = recent;
+        Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
+        // Added rows are not kept by lane, so only its origin tells that one is of a lane that is not read.
+        Settled added = selection.hasEveryLane() ? past.added() : asSorted.added();
+        return List.of(new RunReader(known.added(), added, selection), new RunReader(sorted, past.sorted(), selection));
     }
 
     private static boolean reaches(long[] seqNos, long[] least) {
@@ -98,6 +111,18 @@ final class Projection {
             }
         }
         return true;
+    }
+
+    /** Follows, and notes what is settled. Call it about once a second. */
+    synchronized void advance() {
+        follow();
+        if (followed != null && !Arrays.equals(newest.seqNos(), followed.seqNos())) {
+            recent = newest;
+            newest = new Past(
+                    followed.seqNos(),
+                    new Settled(sorted.origins().size(), sorted.supersessions().copyOfBits()),
+                    new Settled(additions.size(), additions.supersessions().copyOfBits()));
+        }
     }
 
     /** Takes in every write so far. */

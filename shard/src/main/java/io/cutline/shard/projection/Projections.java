@@ -5,14 +5,18 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,14 +45,22 @@ public final class Projections {
     /** As many as a worker scans together, with room to grow. */
     private static final int MOST_BUNDLED_ROWS = 2_800_000;
 
+    /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
+    private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+
     private record Subject(Bundle bundle, SharedField key) {}
 
     private final ColumnCache cache;
+    private final Executor helper;
+    private final LongSupplier nanoTime;
     private final Bundles bundles = new Bundles(MOST_BUNDLED_ROWS);
     private final Map<Subject, Wish> wishes = new ConcurrentHashMap<>();
     private final LongAdder scansServed = new LongAdder();
 
-    public Projections(ColumnCache cache) {
+    /** @param helper runs short tasks, which need not wait for a build */
+    public Projections(ColumnCache cache, Executor helper, LongSupplier nanoTime) {
+        this.helper = helper;
+        this.nanoTime = nanoTime;
         this.cache = cache;
     }
 
@@ -90,6 +102,8 @@ public final class Projections {
         /** The newest first. */
         private volatile List<Projection> projections = List.of();
 
+        private final AtomicBoolean following = new AtomicBoolean();
+        private volatile long followedAtNanos = nanoTime.getAsLong();
         private volatile long olderUsedAtTick;
         private long builtAtTick;
         private long nextBuildTick;
@@ -107,6 +121,7 @@ public final class Projections {
                 }
             }
             scansSinceBuild.incrementAndGet();
+            followAhead();
             List<Projection> known = projections;
             for (int age = 0; age < known.size(); age++) {
                 List<RunReader> runs =
@@ -122,6 +137,19 @@ public final class Projections {
             return List.of();
         }
 
+        private void followAhead() {
+            if (nanoTime.getAsLong() - followedAtNanos > FOLLOW_EVERY_NANOS && following.compareAndSet(false, true)) {
+                followedAtNanos = nanoTime.getAsLong();
+                helper.execute(() -> {
+                    try {
+                        projections.forEach(Projection::follow);
+                    } finally {
+                        following.set(false);
+                    }
+                });
+            }
+        }
+
         /** Says whether the wish is still worth keeping. */
         boolean maintain() {
             askedAtTick.values().removeIf(tick -> cache.tick() - tick > TICKS_UNTIL_IDLE);
@@ -130,7 +158,7 @@ public final class Projections {
                 keep(List.of());
                 return false;
             }
-            projections.forEach(Projection::follow);
+            projections.forEach(Projection::advance);
             boolean overlapping = projections.size() > 1 && isOlderInUse();
             keep(projections.stream().limit(overlapping ? 2 : 1).toList());
             if (!overlapping) {

@@ -12,18 +12,16 @@ import java.util.function.IntPredicate;
  * Some of a projection's rows. A field is in {@code codes} or in {@code texts}, unless it is text too wide to copy.
  *
  * @param origins each row's shard and sequence number, as {@link Origins} packs them
- * @param sorted if so, every row is older than any reader that the projection serves
  */
 record Run(
         Map<SharedField, Codes> codes,
         Map<SharedField, Texts> texts,
         Codes origins,
         Supersessions supersessions,
-        Keys keys,
-        boolean sorted) {
+        Keys keys) {
 
     interface Keys {
-        /** As {@link RunReader#find}. Only a run that is not sorted may give rows of other lanes. */
+        /** As {@link RunReader#find}. Only the run of additions may give rows of other lanes. */
         boolean find(CodeSet wanted, BitSet lanes, int[] rows, IntPredicate take);
     }
 }

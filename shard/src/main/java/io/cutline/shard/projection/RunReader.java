@@ -11,11 +11,13 @@ import java.util.function.IntPredicate;
 /** One run of a projection, as some readers see it. Its rows come in no useful order. For one thread. */
 public final class RunReader implements RowValues {
     private final Run run;
+    private final Settled settled;
     private final long[] seqNos;
     private final BitSet lanes;
     private final Origins origins;
 
-    RunReader(Run run, Selection selection) {
+    RunReader(Run run, Settled settled, Selection selection) {
+        this.settled = settled;
         this.run = run;
         this.seqNos = selection.seqNos();
         this.lanes = selection.lanes();
@@ -36,7 +38,9 @@ public final class RunReader implements RowValues {
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
-            if ((run.sorted() && !ends.isMarked(row)) || isVisible(row)) {
+            if (ends.isMarked(row)
+                    ? !settled.isSuperseded(row) && isVisible(row)
+                    : row < settled.rows() || isVisible(row)) {
                 rows[kept++] = row;
             }
         }

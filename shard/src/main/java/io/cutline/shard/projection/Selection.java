@@ -43,6 +43,10 @@ public final class Selection {
         return lanes;
     }
 
+    boolean hasEveryLane() {
+        return lanes.cardinality() == bundle.lanes().size();
+    }
+
     /** By member. */
     long[] seqNos() {
         return seqNos;

@@ -74,7 +74,7 @@ final class Sorter {
         }
         return bytes > roomBytes || !codes.containsKey(key)
                 ? Optional.empty()
-                : Optional.of(new Run(codes, texts, origins, new Supersessions(), ranges, true));
+                : Optional.of(new Run(codes, texts, origins, new Supersessions(), ranges));
     }
 
     List<RowsBySeqNo> rowsByMember() {

@@ -1,6 +1,6 @@
 package io.cutline.shard.store;
 
-/** Where a store's own work runs. A shard queues at most one flush, two merges, and a task for each reader that it closes. */
+/** Where a store's own work runs. A shard queues at most one flush, two merges, and a task for each reader that it closes. A projection queues one. */
 interface Background extends AutoCloseable {
     void everySecond(Runnable task);
 

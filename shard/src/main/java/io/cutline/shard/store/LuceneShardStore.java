@@ -50,7 +50,7 @@ public final class LuceneShardStore implements ShardStore {
     LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
         this.workshop = new Workshop(
                 limits, new ColumnCache(limits.columnBytes()), new TailMemory(limits), nanoTime, background);
-        this.projections = new Projections(workshop.cache());
+        this.projections = new Projections(workshop.cache(), background::flush, nanoTime);
         this.disk = disk;
         this.background = background;
         background.everySecond(this::tick);
