@@ -60,8 +60,10 @@ second in each period, saturated, beside 20,000 writes a second, on six virtual 
 
 We would have dropped either, had we tried it alone.
 
-The second cure first measured a queue by a request's whole delay. A fault test then failed: the network's share of that delay raised
-the price in a healthy cluster, and scans stayed with a paused node for longer. It now counts only the wait for a core. The table is of the first form.
+The table is of the second cure's first form, which added four times a request's usual delay to the price. That failed a simulated
+fault test: beside a paused node some scan took over 15 ms. We blamed the network's share of the delay and counted only the wait for a
+core, and it still failed, on an addition of just 0.4 ms (a521b8d has that failure). The price is now the larger of the two, so a cluster
+with no queues chooses as it did before.
 
 The nodes were still 17 to 33% idle. So, with both cures on, we tried 16 young queries and 12 scans at once in place of 8 and 4:
 

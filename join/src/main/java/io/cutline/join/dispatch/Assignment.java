@@ -35,7 +35,7 @@ final class Assignment {
     Assignment(Dispatcher dispatcher, Pace pace) {
         this.dispatcher = dispatcher;
         state = dispatcher.catalog.state();
-        newNodeNanos = NEW_NODE_NANOS + NEW_NODE_WAITS * dispatcher.peers.usualWaitNanos();
+        newNodeNanos = Math.max(NEW_NODE_NANOS, NEW_NODE_WAITS * dispatcher.peers.usualWaitNanos());
         nanosPerShard = pace.nanosPerShard();
         nowNanos = dispatcher.scheduler.nanoTime();
     }
