@@ -72,8 +72,36 @@ Each request gets a thread at once, though [not always a core](tail-latency.md).
 than there are cores. Turns change only between batches, so a scan that matches nothing keeps its core for a slice of up
 to 2.5 million documents, or one larger shard. Light queries beside a heavy one have not been measured.
 
+## Shares on a silent node
+
+In strained fault checks the slowest join took 5 to 7 s whenever a node fell silent. Each share of a divided join found that
+out for itself, by a ping of 2 s, and a query may have several divided joins. Now shares use what the scans know of a node. After
+400 ms of unanswered pings the stand-in is asked too, and at once if the silence is already known (29f0f18). With seed 52, the
+slowest join had been 5.8 to 6.4 s. On 2c8d44b it was 445, 472 and 440 ms for `pause`, `partition` and `deaf`, on a busy machine.
+
+## When to hedge, and a node that returns
+
+f93661c made two changes.
+
+**The wait follows what is usual.** It was 15 ms more than the usual time of the scan itself. Now it is 2 ms more than the usual
+scan and the usual time in transit, each taken as a mean and four deviations. One sample counts for at most twice that limit, so
+that a stall does not make the next look usual. A node's unanswered ping also counts against it from the moment that it is sent.
+
+**A node that was away is on trial.** It answers pings long before it can scan in good time. So each coordinator sends it a copy of
+one light request at a time, throws the reply away, and gives it real ones after 40 prompt answers, or after 30 s. A flag that
+the node itself lowers after its rehearsal was not built: it would not cover a node that only has to catch up.
+
+In the simulation both do what they should. No scan takes 15 ms when a node pauses, and none hedges or is slow when a node returns
+whose first 50 requests take 80 ms.
+
+**Wrong guess: the hedge delay decides p99 under a fault.** A dead or silent node is shunned within about 60 ms, which at 300 joins a second
+touches under 20 of a window's 9,000 queries, and p99 is the ninetieth slowest. With the fixed delay, p99 on virtual machines was 35 to
+43 ms through kill, pause and slow, against 38 before them. Hedges about doubled with the new rule, from some 340 to some 650 on each node.
+
+AB
+
 ## Left open
 
 - One coordinator asks every node. A node that forwards a request would fit the protocol, but none does.
-- A node that has just restarted is used as soon as it answers pings. Only lost hedges mark it as cold.
+- A node that has just restarted scans its own cold copies for its own clients: only others put it on trial.
 - A request that is lost on a live node while the hedge budget is empty waits for its 15 s timeout.

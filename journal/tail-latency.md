@@ -85,12 +85,77 @@ Other faults, for 10 s at the assembler, one run each of b1e5c13, answers not ch
 | pause | 33 | 45 | 45 | **2,903** | 2,795 | 2,249 | 100% |
 | slow | 33 | 60 | 58 | 181 | 1,500 | 563 | 100% |
 
+## After a pause or a partition
+
+The benchmark now lists every request (`--samples`) and takes several faults in turn. On 6be2ca6, p99 was within the target
+through every fault ([all figures](../results/failover-faults.txt)). What was wrong lay on the victim, once it was back.
+
+**The queries that it held failed:** 80 of 81 after a pause of 10 s, on six virtual machines. They had a cut that the shards
+had since dropped, and the paused node could not lease it.
+
+**New queries on it took up to 3.2 s.** They came over three seconds, and all ended together, 4 s after the waking. That is
+how long a scan keeps trying copies that refuse. So we read it as the doomed queries holding the node's places meanwhile.
+
+**It served cuts 10.5 and 11.0 s old**, after a pause and after a partition: the last that it had heard of.
+
+Three changes (86851cc):
+
+- A scan fails at once if every copy has dropped its cut, since none will get it back.
+- A query that has given no row then starts once more, at a newer cut. Not so in `REPEATABLE READ`.
+- A node whose newest cut is over 4.5 s old holds queries for up to 2 s, unless the assembler has said that a group of theirs is
+  lost. The limit has to be above what an election costs, or every failover would stop all queries.
+
+| virtual machines | 6be2ca6 | after |
+| --- | --- | --- |
+| failed, of those that the paused node held | 80 of 81 | 0 of 83, 91, 78 and 86 |
+| slowest light query around the waking | 3,190 ms | 324, 398, 145 and 389 ms |
+| oldest cut around a partition's healing, one run each | 10,952 ms | 775 ms |
+
+On the reference set-up the old code failed none of the held queries in three runs, and the new code failed 5 in one of three. Whether
+the cut is gone after just 10 s is evidently close. The only such failures whose kind we know, two after a partition, were
+`buyer`, which streams rows as they come. That would rule out a second start, and we take the five for the same.
+
+**The wait broke a promise.** `max_staleness` was tested as of the query's start, and `age_ms` was read after the wait, so
+the fault check saw 31.4 and 31.7 s. The limit is now tested when the cut is handed out (2c8d44b).
+
+## The reference set-up, through three faults
+
+Three alternating runs of each commit, with each fault at the assembler for 10 s. The figures are the worse of the windows around the
+fault and the return, for seeds 1, 2 and 3. No query to a sound node failed, 100.00% of writes were saved, and
+the 300 or so answers that were checked in each run were right.
+
+| | 6be2ca6 | f93661c |
+| --- | --- | --- |
+| p99 before, in 11 s | 36, 35, 32 | 36, 34, 40 |
+| p99, kill | 35, 51, 51 | 46, 46, 76 |
+| p99, pause | 35, 38, 41 | 36, 47, 38 |
+| p99, slow | 35, 32, 44 | 36, 39, 40 |
+| slowest light query | 262, 179, 129 | 409, 244, 247 |
+| oldest cut | 2,645, 2,904, **10,461** | 2,733, 2,602, 2,636 |
+| write stall | 2,242, 1,846, 2,328 | 2,125, 2,039, 2,039 |
+| cores | 9.0, 9.4, 10.3 | 10.6, 10.7, 11.0 |
+
+f93661c meets every target in all three, with p99 at most 1.9 times the healthy one. But **it is no faster than the old code,
+and it used a core more**. It also holds other work, and a profile put 0.4 cores on shortlists, so the rest may or may not be
+the [earlier hedges](scan-failover.md). The worst ten seconds are those in which the killed node starts, and the nodes use 14 to
+20 cores. Here it compiles on the others' cores.
+
+## Elections
+
+With 28 partitions of the assembler, on five nodes with `small` and a busy machine, no cut was older than 2,921 ms and writes
+stalled for at most 3,114 ms. Ratis's log showed about a hundred elections, and the slowest ended 2.3 s after the leader was last
+heard. Nearly all of that is waiting: a follower sleeps for a whole timeout of 1 to 1.4 s before it looks at how long the silence
+has been, so it notices after one to two timeouts. The voting took about 10 ms. We left the timeout alone, since the leader's
+resignation and the limit on a vote's round trip follow from it.
+
+SPLIT
+
 ## Left open
 
-- **A node that wakes from a 10 s pause fails the queries that it held**, nearly all 89, with "no longer has the cut": they
-  took its last cut, which the shards had dropped. No promise covers them, but starting again at a new cut would save them. The
-  2.9 s query came after the waking too, and was not traced.
-- **A partition was run only on `small`**, on a busy machine, for 8 s. No query failed and no write was lost, but cuts up to 9.3 s old
-  were served, probably by the victim between the healing and its reconnecting. The target is 5 s.
-- Other nodes send scans to a returning node while it is cold, and rely on hedges. Hedge delays and the budget are untuned.
+- A query on a paused or cut-off node that has begun to stream fails if its cut is dropped. No promise covers it.
+- One run on virtual machines missed two targets after a kill: p99 was 563 ms and a light query took 1,890 ms. For two seconds the
+  clients of three nodes were held up, in many cases before their queries got a cut, while the other two nodes' clients were not. The
+  generator's machine counted 191 TCP timeouts over that run and the one before, so we suspect its network. That is not shown.
+- A fault check on four machines of 4 cores, with the cache on for half the joins, saw joins of 5.4 and 4.3 s as a killed node returned. Not traced.
+- The partition has one run on `standard` for each version, on virtual machines.
 - Less inlining and the bound on scans were not measured on `explosion` or `slice`.
