@@ -66,10 +66,26 @@ final class Inbox {
     }
 
     CompletableFuture<byte[]> vote(Calls.Encoded request) {
-        return handle(() -> trusted()
-                .server()
-                .requestVote(RequestVoteRequestProto.parseFrom(request.message()))
-                .toByteArray());
+        return handle(() -> {
+            RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(request.message());
+            RatisRun own = trusted();
+            if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
+                throw ErrorCode.UNAVAILABLE.error("this copy is standing too, and goes first");
+            }
+            return own.server().requestVote(vote).toByteArray();
+        });
+    }
+
+    /**
+     * Two candidates with equal logs would pass each other's pre-vote, split the vote, and wait for the copy that is gone
+     * and then for their timers again. So the first by name holds back its pre-vote.
+     */
+    private boolean winsTie(RatisRun own, RequestVoteRequestProto rival) {
+        var last = new Machine.Position(
+                rival.getCandidateLastEntry().getTerm(),
+                rival.getCandidateLastEntry().getIndex());
+        String name = rival.getServerRequest().getRequestorId().toStringUtf8();
+        return last.equals(own.last()) && wiring.transport().self().compareTo(name) < 0;
     }
 
     CompletableFuture<byte[]> stand(Calls.Encoded request) {

@@ -147,6 +147,10 @@ final class RatisRun implements AutoCloseable {
         return !link.hasCanvassed() && division.getInfo().isCandidate();
     }
 
+    boolean isStanding() {
+        return division.getInfo().isCandidate();
+    }
+
     long syncedIndex() {
         return division.getRaftLog().getFlushIndex();
     }
