@@ -98,7 +98,11 @@ whose first 50 requests take 80 ms.
 touches under 20 of a window's 9,000 queries, and p99 is the ninetieth slowest. With the fixed delay, p99 on virtual machines was 35 to
 43 ms through kill, pause and slow, against 38 before them. Hedges about doubled with the new rule, from some 340 to some 650 on each node.
 
-AB
+**Neither change has shown a gain on real nodes.** On the reference set-up f93661c was no better than 6be2ca6, and its kill was
+worse in two runs of three ([figures](tail-latency.md)). We tried twice to compare them alone, on virtual machines. The first time, a slip in
+our script lost both control runs. The second time, the machines grew slower from run to run, with a healthy p99 of 65, 99 and 142 ms, which drowned any
+difference. They stay because a fixed 15 ms cannot suit both a cluster whose joins take 5 ms and one across a slow network. That is
+judgement, and they are the first thing to take out if a fair comparison finds that they cost CPU.
 
 ## Left open
 

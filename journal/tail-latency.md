@@ -148,7 +148,20 @@ heard. Nearly all of that is waiting: a follower sleeps for a whole timeout of 1
 has been, so it notices after one to two timeouts. The voting took about 10 ms. We left the timeout alone, since the leader's
 resignation and the limit on a vote's round trip follow from it.
 
-SPLIT
+That does not explain the rare cuts of 4.2 to 4.6 s, in the fault check and in one run here. A split vote would. If both survivors
+stand within a round trip of each other, each grants the other's pre-vote and then votes for itself. They may wait a second for the
+silent copy, and then wait for their timers again. Now a candidate holds back its pre-vote from a rival with an equal log and a
+later name (aabaf63). To measure that, we cut off the leader of a test group 180 times, with a timeout of 0.5 s and requests delayed by 30 ms:
+
+| | elections that took more than one term | median, ms | slowest three, ms |
+| --- | --- | --- | --- |
+| before | 17 | 1,215 | 4,784, 5,141, 7,431 |
+| with the tie-break | 0 | 1,201 | 1,579, 1,617, 1,749 |
+
+The first form of this experiment delayed only replies, found no split in 150, and nearly made us drop the idea. A request that arrives
+at once ends the rival's candidacy in time. The slow runs themselves had no election log, so that they were split votes is inferred. So it
+is for the two stalls of 5.8 and 7.4 s in [the fault check](fault-check.md): a starved machine has long round trips too. With the
+tie-break, a check of eight faults (seed 53) broke no promise, and its faults of one node aged the cuts 3.2 s at most.
 
 ## Left open
 
@@ -157,5 +170,7 @@ SPLIT
   clients of three nodes were held up, in many cases before their queries got a cut, while the other two nodes' clients were not. The
   generator's machine counted 191 TCP timeouts over that run and the one before, so we suspect its network. That is not shown.
 - A fault check on four machines of 4 cores, with the cache on for half the joins, saw joins of 5.4 and 4.3 s as a killed node returned. Not traced.
+- The reference set-up has not been through these faults since f93661c. The last runs on virtual machines had a healthy p50 of 18 to 26 ms
+  against 9 to 14 before, and in one of the three a kill took p99 to 3.1 times the healthy one. Whether the machines or the code had changed is not known.
 - The partition has one run on `standard` for each version, on virtual machines.
 - Less inlining and the bound on scans were not measured on `explosion` or `slice`.
