@@ -1,16 +1,11 @@
 package io.cutline.join.reuse;
 
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.core.expr.value.Values;
 import io.cutline.cut.Cut;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import io.cutline.join.JoinService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -22,8 +17,9 @@ public final class ReusingEngine implements Engine, AutoCloseable {
 
     final JoinService plain;
     final JoinService.Host host;
-    private final ReuseSettings settings;
+    final Owners owners;
     final Sightings sightings = new Sightings();
+    private final ReuseSettings settings;
     private final Owner owner;
 
     /** @param retain keeps some numbers readable on every copy for a good deal longer than it takes to be called again */
@@ -36,6 +32,7 @@ public final class ReusingEngine implements Engine, AutoCloseable {
         this.plain = plain;
         this.host = host;
         this.settings = settings;
+        owners = new Owners(host.catalog(), host.scheduler()::nanoTime, settings.owners());
         owner = new Owner(plain, host.scheduler(), settings, meters);
         host.transport().serve(Repeat.ASK, (_, repeat) -> owner.answer(repeat));
         host.scheduler().repeat(SWEEP_PAUSE, () -> retain.accept(owner.sweep()));
@@ -54,28 +51,6 @@ public final class ReusingEngine implements Engine, AutoCloseable {
     @Override
     public List<String> explain(Query query) {
         return plain.explain(query);
-    }
-
-    /**
-     * One of the few nodes that follow the query's largest index. They are chosen by rendezvous hashing, so that a node's coming
-     * or going moves few other nodes' answers.
-     */
-    String ownerOf(BoundQuery bound) {
-        IndexInfo largest = Collections.max(
-                bound.query().indices().values(),
-                Comparator.comparingInt((IndexInfo index) -> index.settings().shards())
-                        .thenComparing(IndexInfo::name));
-        return host.catalog().state().nodes().values().stream()
-                .filter(node -> node.up() && !node.draining())
-                .map(NodeInfo::name)
-                .sorted(byRank(largest.name().hashCode()))
-                .limit(settings.owners())
-                .min(byRank(bound.key().hashCode()))
-                .orElse(host.transport().self());
-    }
-
-    private static Comparator<String> byRank(int hash) {
-        return Comparator.comparingLong(node -> Values.mix(Values.mix(hash) + node.hashCode()));
     }
 
     @Override

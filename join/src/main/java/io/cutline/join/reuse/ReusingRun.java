@@ -70,7 +70,9 @@ final class ReusingRun implements Execution {
         Optional<Repeat.Run> last =
                 bound.flatMap(known -> engine.sightings.last(known.key().hashCode()));
         if (last.isPresent()) {
-            String owner = engine.ownerOf(bound.orElseThrow());
+            String owner = engine.owners
+                    .of(bound.orElseThrow())
+                    .orElse(engine.host.transport().self());
             switch (ask(owner, new Repeat(bound.orElseThrow().query(), last.get()))) {
                 case Repeat.Answered rows -> {
                     answered = rows;
