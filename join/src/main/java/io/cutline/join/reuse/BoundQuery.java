@@ -1,5 +1,6 @@
 package io.cutline.join.reuse;
 
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireOut;
@@ -15,26 +16,32 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
-/**
- * A query whose plan has constants in place of its parameters and of {@code now()}.
- *
- * @param key equal, on any node, exactly for queries that have the same plan and constants over the same indices in the same epochs
- */
-record BoundQuery(Engine.Query query, ByteBuffer key) {
+/** A query whose plan has constants in place of its parameters and of {@code now()}. */
+record BoundQuery(Engine.Query query) {
     /** Empty if its plan is of a kind whose answer cannot be kept. */
     static Optional<BoundQuery> of(Engine.Query query) {
         Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
         Plan plan = bind(query.plan(), binding);
-        return Answer.supports(plan) ? Optional.of(ofBound(with(query, plan))) : Optional.empty();
+        return Answer.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
     }
 
-    static BoundQuery ofBound(Engine.Query query) {
+    /** Cheaper than the key, but it means nothing on another node. */
+    int localHash() {
+        int hash = query.plan().hashCode();
+        for (IndexInfo index : query.indices().values()) {
+            hash += index.uuid().hashCode();
+        }
+        return hash;
+    }
+
+    /** Equal, on any node, exactly for queries that have the same plan and constants over the same indices in the same epochs. */
+    ByteBuffer key() {
         WireOut out = new WireOut();
         Codec.of(Plan.class).write(out, query.plan());
         new TreeMap<>(query.indices())
                 .values()
                 .forEach(index -> Codec.of(Fragment.Target.class).write(out, new Fragment.Target(index)));
-        return new BoundQuery(query, ByteBuffer.wrap(out.toBytes()));
+        return ByteBuffer.wrap(out.toBytes());
     }
 
     /** Another plan without parameters, over the same indices at the same cut. */

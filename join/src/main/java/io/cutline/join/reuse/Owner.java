@@ -82,7 +82,7 @@ final class Owner implements AutoCloseable {
 
     private void answer(Repeat repeat, CompletableFuture<Repeat.Reply> reply) {
         try {
-            ByteBuffer key = BoundQuery.ofBound(repeat.query()).key();
+            ByteBuffer key = new BoundQuery(repeat.query()).key();
             Entry entry = entries.size() < MOST_ENTRIES
                     ? entries.computeIfAbsent(key, _ -> new Entry(this, repeat.query()))
                     : entries.get(key);

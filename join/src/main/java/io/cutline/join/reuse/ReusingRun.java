@@ -67,8 +67,7 @@ final class ReusingRun implements Execution {
 
     private void start() {
         bound = bind();
-        Optional<Repeat.Run> last =
-                bound.flatMap(known -> engine.sightings.last(known.key().hashCode()));
+        Optional<Repeat.Run> last = bound.flatMap(known -> engine.sightings.last(known.localHash()));
         if (last.isPresent()) {
             String owner = engine.owners
                     .of(bound.orElseThrow())
@@ -142,7 +141,7 @@ final class ReusingRun implements Execution {
         if (plainBytes <= MOST_ANSWER_BYTES) {
             long tookNanos = engine.host.scheduler().nanoTime() - plainSinceNanos;
             long cost = Costs.of(plain.stats(), query.indices().size());
-            engine.sightings.note(known.key().hashCode(), new Repeat.Run(cost, tookNanos, Numbers.writes(query)));
+            engine.sightings.note(known.localHash(), new Repeat.Run(cost, tookNanos, Numbers.writes(query)));
         }
     }
 
