@@ -107,7 +107,7 @@ final class LeaderCall {
                     .isPresent()) {
                 call.cancel(false);
             } else {
-                placement().ifPresent(context.leaders()::poll);
+                placement().ifPresent(context.leaders()::check);
                 watch(leader, call);
             }
         });

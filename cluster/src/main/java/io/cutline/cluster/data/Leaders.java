@@ -5,8 +5,10 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.UUID;
 
 /**
@@ -20,6 +22,9 @@ final class Leaders {
     /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
     private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
 
+    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
+    private static final Duration CHECK_GAP = Duration.ofMillis(20);
+
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
 
@@ -27,6 +32,9 @@ final class Leaders {
     private final Scheduler scheduler;
     private final Map<UUID, Leader> known = new HashMap<>();
     private final Map<UUID, Long> nextPollNanos = new HashMap<>();
+
+    private final SequencedMap<UUID, GroupInfo> toCheck = new LinkedHashMap<>();
+    private boolean checking;
 
     Leaders(Relays relays, Scheduler scheduler) {
         this.relays = relays;
@@ -43,6 +51,22 @@ final class Leaders {
 
     void doubt(UUID group, Leader leader) {
         known.computeIfPresent(group, (_, old) -> old.term() == leader.term() ? null : old);
+    }
+
+    /** Polls a group whose leader is slow, in case there is a new one. Such groups take turns. */
+    void check(GroupInfo group) {
+        toCheck.put(group.id(), group);
+        if (!checking) {
+            checkNext();
+        }
+    }
+
+    private void checkNext() {
+        checking = !toCheck.isEmpty();
+        if (checking) {
+            scheduler.schedule(CHECK_GAP, this::checkNext);
+            poll(toCheck.pollFirstEntry().getValue());
+        }
     }
 
     /** Asks every copy whether it leads, unless that was done a moment ago. */

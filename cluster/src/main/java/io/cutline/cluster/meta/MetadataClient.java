@@ -110,7 +110,7 @@ public final class MetadataClient implements Catalog {
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
     public CompletableFuture<Long> submit(Command command) {
         MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
-        return callLeader(MetadataCalls.SUBMIT, request, Duration.ofSeconds(3), CHANGE_PATIENCE)
+        return callLeader(MetadataCalls.SUBMIT, request, Pace.of(state()).down(), CHANGE_PATIENCE)
                 .thenApply(outcome -> switch (outcome) {
                     case MetadataMachine.Done(long version) -> version;
                     case MetadataMachine.Refused(String code, String message) ->
@@ -140,7 +140,7 @@ public final class MetadataClient implements Catalog {
         if (reply.isDone()) {
             return;
         }
-        Runnable again = () -> scheduler.schedule(RETRY_PAUSE, () -> attempt(call, reply));
+        Runnable again = () -> scheduler.schedule(Pace.of(state()).retryPause(), () -> attempt(call, reply));
         leader.ifPresentOrElse(
                 node -> call.apply(node).whenComplete((value, failure) -> {
                     if (failure == null) {

@@ -32,6 +32,9 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     /** The other lanes' threads may be busy decoding, or a ping may queue behind a large message. */
     private static final int MAX_SILENT_CHECKS_BULK = 40;
 
+    /** Longer than a poll of the metadata is held, or a thousand nodes would all ping its leader. */
+    private static final int CHECKS_BEFORE_PING_CONTROL = 5;
+
     private static final WriteBufferWaterMark MAX_UNSENT = new WriteBufferWaterMark(128 << 20, 256 << 20);
 
     private final EventLoop thread;
@@ -169,7 +172,8 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
         if (++silentChecks > (hello.lane() == Rpc.Lane.BULK ? MAX_SILENT_CHECKS_BULK : MAX_SILENT_CHECKS)) {
             close("it has been silent too long");
-        } else if (outlet != null && silentChecks > 1) {
+        } else if (outlet != null
+                && silentChecks > (hello.lane() == Rpc.Lane.CONTROL ? CHECKS_BEFORE_PING_CONTROL : 1)) {
             outlet.send(new Frame.Ping().encode());
         }
     }

@@ -35,6 +35,7 @@ final class Steward {
     private final Orders orders;
     private final Keeper.Context context;
     private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Long> settledInVersion = CompletableFuture.completedFuture(0L);
     private long transferFromNanos = System.nanoTime();
 
     Steward(OpenCopy copy, Orders orders, Keeper.Context context) {
@@ -128,7 +129,13 @@ final class Steward {
     private void settle(GroupInfo group) throws InterruptedException {
         GroupChange change = new GroupChange(group, group.settledOn(group.target()));
         if (!change.to().equals(group)) {
-            context.metadata().submit(new Command.ChangeGroups(List.of(change)));
+            // Hundreds of groups may settle at once. To ask again before the answer shows here would bury the metadata.
+            if (settledInVersion.getNow(Long.MAX_VALUE)
+                    <= context.metadata().state().version()) {
+                settledInVersion = context.metadata()
+                        .submit(new Command.ChangeGroups(List.of(change)))
+                        .exceptionally(_ -> 0L);
+            }
             // It is woken by the change. If none comes, it asks again.
             orders.rest(AFTER_FAILURE);
         }

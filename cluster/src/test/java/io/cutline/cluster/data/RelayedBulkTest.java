@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -133,6 +134,23 @@ class RelayedBulkTest {
         sim.run(Duration.ofSeconds(3));
         sim.node("n555").orElseThrow().resume();
         assertWritten(stuck, Duration.ofMillis(100));
+    }
+
+    @Test
+    void whenEveryLeaderIsSlowTheWaitingAddsLittleToTheLoad() {
+        assertWritten(bulk("n000", 5000, _ -> true), Duration.ofSeconds(1));
+        AtomicInteger polls = new AtomicInteger();
+        for (String name : nodes) {
+            SimNode node = sim.node(name).orElseThrow();
+            node.serve(GroupCalls.REQUEST, (_, _) -> new CompletableFuture<>());
+            node.serve(GroupCalls.STATUS, (_, _) -> {
+                polls.incrementAndGet();
+                return CompletableFuture.completedFuture(new GroupCalls.Leading.No());
+            });
+        }
+        bulk("n000", 500, _ -> true);
+        sim.run(Duration.ofSeconds(2));
+        assertThat(polls).hasValueBetween(1, 300);
     }
 
     /** The first and the second relay on the way to n551 and its row. */
