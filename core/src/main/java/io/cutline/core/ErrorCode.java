@@ -72,7 +72,12 @@ public enum ErrorCode {
     NEGATIVE_LIMIT("2201W", 400, "invalid_row_count_in_limit_clause"),
     NEGATIVE_OFFSET("2201X", 400, "invalid_row_count_in_result_offset_clause"),
     OUT_OF_RANGE("22003", 400, "numeric_value_out_of_range"),
-    TOO_MANY_ROWS("21000", 400, "cardinality_violation");
+    TOO_MANY_ROWS("21000", 400, "cardinality_violation"),
+
+    // Access.
+    UNAUTHENTICATED("28P01", 401, "security_exception"),
+    ENCRYPTION_REQUIRED("28000", 400, "security_exception"),
+    FORBIDDEN("42501", 403, "security_exception");
 
     private final String sqlState;
     private final int httpStatus;

@@ -2,6 +2,7 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.access.Right;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.join.JoinService;
@@ -152,7 +153,11 @@ public final class Node implements AutoCloseable {
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
         new BulkEndpoint(cluster.documents(), cuts).addTo(router);
         new SqlEndpoint(sessions).addTo(router);
-        router.add("GET", "/metrics", _ -> new Reply.Text("text/plain; version=0.0.4; charset=UTF-8", meters.scrape()));
+        router.needing(Right.READ)
+                .add(
+                        "GET",
+                        "/metrics",
+                        _ -> new Reply.Text("text/plain; version=0.0.4; charset=UTF-8", meters.scrape()));
         return router;
     }
 

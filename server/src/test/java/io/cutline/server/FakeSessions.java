@@ -1,6 +1,7 @@
 package io.cutline.server;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
@@ -42,7 +43,7 @@ public final class FakeSessions implements Sessions {
     public final AtomicLong rowsMade = new AtomicLong();
 
     @Override
-    public Session open(Map<String, String> startup) {
+    public Session open(Map<String, String> startup, Caller caller) {
         openSessions.incrementAndGet();
         return new FakeSession();
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -89,8 +90,13 @@ public record ClusterState(
     }
 
     public ClusterState withoutIndex(String name) {
+        return withOnly(other -> !other.equals(name));
+    }
+
+    /** With only the indices whose names pass. */
+    public ClusterState withOnly(Predicate<String> names) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
-        changed.remove(name);
+        changed.keySet().removeIf(names.negate());
         return new ClusterState(version, nodes, changed, metadata);
     }
 

@@ -67,6 +67,9 @@ final class NodeCommand implements Callable<Integer> {
             description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: 60s.")
     Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
 
+    @Option(names = "--insecure", description = "Lets anyone who can reach the ports read and write everything.")
+    boolean insecure;
+
     @Override
     public Integer call() throws IOException {
         InetAddress address = InetAddress.getByName(bind.or(() -> advertise).orElse("127.0.0.1"));

@@ -2,6 +2,7 @@ package io.cutline.server.http;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +63,10 @@ public final class HttpProtocol implements Protocol {
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
             Router.Route route = router.find(head.method().name(), target.segments());
             routeName = route.method() + " " + route.pattern();
-            Request request = new Request(route.bind(target), body.readWhole(memory), memory, client);
+            Caller caller = Caller.UNRESTRICTED;
+            Map<String, String> params = route.bind(target);
+            route.guard().check(caller, params);
+            Request request = new Request(params, body.readWhole(memory), memory, client, caller);
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;

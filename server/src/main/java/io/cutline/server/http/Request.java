@@ -1,6 +1,7 @@
 package io.cutline.server.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import java.io.IOException;
@@ -13,7 +14,7 @@ import java.util.Optional;
  * @param params those of the query string, and the segments that the route's pattern names
  * @param memory holds the body already. An endpoint adds what else it keeps in proportion to the body
  */
-public record Request(Map<String, String> params, byte[] body, Budget.Share memory, Client client) {
+public record Request(Map<String, String> params, byte[] body, Budget.Share memory, Client client, Caller caller) {
     public Optional<String> param(String name) {
         return Optional.ofNullable(params.get(name));
     }

@@ -1,6 +1,9 @@
 package io.cutline.server.http;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +22,13 @@ public final class Router {
         Reply answer(Request request);
     }
 
-    record Route(String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params) {
+    /** Throws unless the caller may use a route. It runs before the body is read. */
+    interface Guard {
+        void check(Caller caller, Map<String, String> params);
+    }
+
+    record Route(
+            String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params, Guard guard) {
         boolean matches(List<String> path) {
             return path.size() == segments.size()
                     && IntStream.range(0, path.size())
@@ -53,7 +62,29 @@ public final class Router {
         }
     }
 
-    private final List<Route> routes = new ArrayList<>();
+    private final List<Route> routes;
+    private final Guard guard;
+
+    /** What is added here is for admins of the cluster only, so that a forgotten check shuts a door. */
+    public Router() {
+        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
+    }
+
+    private Router(List<Route> routes, Guard guard) {
+        this.routes = routes;
+        this.guard = guard;
+    }
+
+    /** The same table, for adding routes that need a right on their {@code {index}}, or on every index if they name none. */
+    public Router needing(Right right) {
+        return new Router(
+                routes, (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)));
+    }
+
+    /** The same table, for adding routes that tell no secret, or that look at {@link Request#caller} themselves. */
+    public Router forAnyUser() {
+        return new Router(routes, (_, _) -> {});
+    }
 
     /**
      * @param methods with spaces between them. GET brings HEAD with it
@@ -62,7 +93,7 @@ public final class Router {
      */
     public void add(String methods, String pattern, Endpoint endpoint, String... params) {
         for (String method : methods.replace("GET", "GET HEAD").split(" ")) {
-            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params)));
+            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params), guard));
         }
     }
 

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -32,8 +34,8 @@ public final class BulkEndpoint {
     }
 
     public void addTo(Router router) {
-        router.add("POST PUT", "/_bulk", this::bulk, "refresh");
-        router.add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
+        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh");
+        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
     }
 
     private Reply bulk(Request request) {
@@ -49,7 +51,7 @@ public final class BulkEndpoint {
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
-        parts.forEach((name, part) -> part.send(name));
+        parts.forEach((name, part) -> part.send(name, request.caller()));
         parts.values().forEach(part -> part.results.join());
         if (refresh) {
             Refresh.await(
@@ -107,8 +109,9 @@ public final class BulkEndpoint {
         private CompletableFuture<List<WriteResult>> results;
         private int reported;
 
-        void send(String name) {
+        void send(String name, Caller caller) {
             try {
+                caller.require(Right.WRITE, name);
                 index = Optional.of(documents.resolve(name).join());
                 results = documents.write(index.get(), writes).exceptionally(this::allFailed);
             } catch (CutlineException | CompletionException e) {

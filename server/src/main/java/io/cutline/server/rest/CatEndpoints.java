@@ -1,10 +1,12 @@
 package io.cutline.server.rest;
 
 import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
@@ -21,10 +23,10 @@ public final class CatEndpoints {
     }
 
     public void addTo(Router router) {
-        router.add("GET", "/_cat/shards", this::shards, CatTable.PARAMS);
-        router.add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
-        router.add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
-        router.add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
+        router.forAnyUser().add("GET", "/_cat/shards", this::shards, CatTable.PARAMS);
+        router.needing(Right.READ).add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
+        router.forAnyUser().add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
+        router.forAnyUser().add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
     }
 
     private Reply shards(Request request) {
@@ -35,7 +37,7 @@ public final class CatEndpoints {
         }
         CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node");
         for (Health.Copy copy : health.copies()) {
-            if (only == null || only.equals(copy.index())) {
+            if (only == null ? request.caller().may(Right.READ, copy.index()) : only.equals(copy.index())) {
                 Object docs = copy.docs().isPresent() ? copy.docs().getAsLong() : null;
                 table.add(
                         copy.index(),
@@ -91,7 +93,8 @@ public final class CatEndpoints {
     private Reply indices(Request request) {
         Health health = admin.health().join();
         CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
-        for (IndexInfo index : new TreeMap<>(health.state().indices()).values()) {
+        ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.READ, name));
+        for (IndexInfo index : readable.indices().values()) {
             List<Health.Copy> copies = health.copies().stream()
                     .filter(copy -> copy.index().equals(index.name()))
                     .toList();

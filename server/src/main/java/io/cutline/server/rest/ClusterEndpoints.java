@@ -5,6 +5,8 @@ import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.Health.CopyState;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
+import io.cutline.core.access.Rights;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
@@ -36,8 +38,8 @@ public final class ClusterEndpoints {
     }
 
     public void addTo(Router router) {
-        router.add("GET", "/", _ -> identity());
-        router.add("GET", "/_cluster/health", this::health, "wait_for_status");
+        router.forAnyUser().add("GET", "/", _ -> identity());
+        router.forAnyUser().add("GET", "/_cluster/health", this::health, "wait_for_status");
         router.add("POST", "/_cluster/_accept_metadata_loss", _ -> done(admin.acceptMetadataLoss()));
         router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));
         router.add("DELETE", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), false)));
@@ -95,7 +97,10 @@ public final class ClusterEndpoints {
                         health.copies().isEmpty()
                                 ? 100
                                 : 100.0 * active / health.copies().size());
-        health.problems().forEach(json.putArray("problems")::add);
+        // They name indices.
+        if (request.caller().may(Right.READ, Rights.EVERY_INDEX)) {
+            health.problems().forEach(json.putArray("problems")::add);
+        }
         return Reply.of(timedOut ? 408 : 200, json);
     }
 

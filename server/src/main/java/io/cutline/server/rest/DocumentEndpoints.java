@@ -5,6 +5,8 @@ import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -36,10 +38,11 @@ public final class DocumentEndpoints {
     }
 
     public void addTo(Router router) {
-        router.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
-        router.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
-        router.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
-        router.add(
+        Router writers = router.needing(Right.WRITE);
+        writers.add("PUT POST", "/{index}/_doc/{id}", this::index, REFRESH, IF_SEQ_NO, IF_TERM, "op_type");
+        writers.add("POST", "/{index}/_doc", this::index, REFRESH, "op_type");
+        writers.add("PUT POST", "/{index}/_create/{id}", request -> write(Action.CREATE, request), REFRESH);
+        writers.add(
                 "POST",
                 "/{index}/_update/{id}",
                 request -> write(Action.UPDATE, request),
@@ -47,12 +50,12 @@ public final class DocumentEndpoints {
                 IF_SEQ_NO,
                 IF_TERM,
                 "retry_on_conflict");
-        router.add(
+        writers.add(
                 "DELETE", "/{index}/_doc/{id}", request -> write(Action.DELETE, request), REFRESH, IF_SEQ_NO, IF_TERM);
-        router.add("GET", "/{index}/_doc/{id}", this::get, REFRESH, "realtime", "preference");
-        router.add("GET POST", "/{index}/_count", this::count, "preference");
-        router.add("GET POST", "/{index}/_refresh", request -> refresh(named(request)));
-        router.add("GET POST", "/_refresh", _ -> refresh(all()));
+        router.needing(Right.READ).add("GET", "/{index}/_doc/{id}", this::get, REFRESH, "realtime", "preference");
+        router.forAnyUser().add("GET POST", "/{index}/_count", this::count, "preference");
+        router.forAnyUser().add("GET POST", "/{index}/_refresh", request -> refresh(named(request)));
+        router.forAnyUser().add("GET POST", "/_refresh", request -> refresh(all(request.caller())));
     }
 
     private Reply index(Request request) {
@@ -138,17 +141,20 @@ public final class DocumentEndpoints {
     private List<IndexInfo> named(Request request) {
         String names = request.segment("index");
         if (names.equals("_all") || names.equals("*")) {
-            return all();
+            return all(request.caller());
         }
         return Arrays.stream(names.split(",", -1))
                 .distinct()
-                .map(name -> documents.resolve(name).join())
+                .map(name -> {
+                    request.caller().require(Right.READ, name);
+                    return documents.resolve(name).join();
+                })
                 .toList();
     }
 
-    private List<IndexInfo> all() {
+    private List<IndexInfo> all(Caller caller) {
         return catalog.sync().join().indices().values().stream()
-                .filter(IndexInfo::open)
+                .filter(index -> index.open() && caller.may(Right.READ, index.name()))
                 .toList();
     }
 

@@ -6,6 +6,7 @@ import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
 import io.cutline.core.data.Mapping;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -24,13 +25,15 @@ public final class IndexEndpoints {
     }
 
     public void addTo(Router router) {
-        router.add("PUT", "/{index}", this::create);
-        router.add("GET", "/{index}", request -> describe(request, "mappings", "settings"));
-        router.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
-        router.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
-        router.add("PUT POST", "/{index}/_mapping", this::putMapping);
-        router.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
-        router.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
+        Router readers = router.needing(Right.READ);
+        Router admins = router.needing(Right.ADMIN);
+        admins.add("PUT", "/{index}", this::create);
+        readers.add("GET", "/{index}", request -> describe(request, "mappings", "settings"));
+        admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
+        readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
+        admins.add("PUT POST", "/{index}/_mapping", this::putMapping);
+        readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
+        admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
     }
 
     private Reply create(Request request) {

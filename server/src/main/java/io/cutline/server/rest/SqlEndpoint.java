@@ -44,7 +44,7 @@ public final class SqlEndpoint {
     }
 
     public void addTo(Router router) {
-        router.add("POST", "/_sql", this::query);
+        router.forAnyUser().add("POST", "/_sql", this::query);
     }
 
     private Reply query(Request request) {
@@ -57,7 +57,7 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error("\"params\" must be an array");
         }
         return new Reply.Streamed(200, json -> {
-            try (Session session = sessions.open(Map.of())) {
+            try (Session session = sessions.open(Map.of(), request.caller())) {
                 request.client().whenGone(session::cancel);
                 run(session, body, json);
             } catch (SqlException e) {

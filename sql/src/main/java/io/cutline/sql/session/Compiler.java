@@ -33,13 +33,13 @@ final class Compiler {
     }
 
     private final Catalog catalog;
-    private final Cache<String, Compiled> plans =
-            CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PLANS).build();
+    private final Cache<String, Compiled> plans;
     /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
     private final ThreadPoolExecutor planners;
 
     Compiler(Catalog catalog) {
         this.catalog = catalog;
+        this.plans = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PLANS).build();
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.planners = new ThreadPoolExecutor(
                 threads,
@@ -57,6 +57,17 @@ final class Compiler {
                             "more than ", MAX_WAITING, " statements are waiting to be planned");
                 });
         planners.allowCoreThreadTimeOut(true);
+    }
+
+    private Compiler(Catalog catalog, Compiler shared) {
+        this.catalog = catalog;
+        this.plans = shared.plans;
+        this.planners = shared.planners;
+    }
+
+    /** The same cache and threads, with another view of the indices. */
+    Compiler over(Catalog view) {
+        return new Compiler(view, this);
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */

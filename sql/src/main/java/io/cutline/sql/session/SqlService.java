@@ -4,6 +4,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.access.Caller;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
@@ -20,7 +21,7 @@ import java.util.UUID;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
 public final class SqlService implements Sessions {
-    /** What a node's sessions share. */
+    /** What a node's sessions share, as one caller may see it. */
     record Host(
             Catalog catalog,
             Cuts cuts,
@@ -28,7 +29,13 @@ public final class SqlService implements Sessions {
             Scheduler scheduler,
             InstantSource clock,
             Compiler compiler,
-            RecentQueries recent) {}
+            RecentQueries recent,
+            Caller caller) {
+        Host seenBy(Caller other) {
+            Catalog readable = new ReadableCatalog(catalog, other);
+            return new Host(readable, cuts, engine, scheduler, clock, compiler.over(readable), recent, other);
+        }
+    }
 
     private static final int WARM_UP_ROUNDS = 100;
 
@@ -41,13 +48,20 @@ public final class SqlService implements Sessions {
     private final Host host;
 
     public SqlService(Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock) {
-        this.host =
-                new Host(catalog, cuts, engine, scheduler, clock, new Compiler(catalog), new RecentQueries(scheduler));
+        this.host = new Host(
+                catalog,
+                cuts,
+                engine,
+                scheduler,
+                clock,
+                new Compiler(catalog),
+                new RecentQueries(scheduler),
+                Caller.UNRESTRICTED);
     }
 
     @Override
-    public Session open(Map<String, String> startup) {
-        return new SqlSession(host, new Settings(startup));
+    public Session open(Map<String, String> startup, Caller caller) {
+        return new SqlSession(host.seenBy(caller), new Settings(startup));
     }
 
     public RecentQueries.Samples recentQueries() {
