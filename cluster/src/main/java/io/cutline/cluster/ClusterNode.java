@@ -22,6 +22,7 @@ import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.shard.store.LuceneShardStore;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -76,6 +77,11 @@ public final class ClusterNode implements AutoCloseable {
                 catalog, discovery::roster, new CopyCalls(transport), new Census(transport, scheduler), documents));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
+        Gauge.builder("cutline.replication.lag", data::lagInEntries)
+                .baseUnit("entries")
+                .register(meters);
+        FunctionCounter.builder("cutline.cut.refusals", data, service -> (double) service.refusals())
+                .register(meters);
         Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)
                 .baseUnit("bytes")
                 .register(meters);

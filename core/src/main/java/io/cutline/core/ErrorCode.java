@@ -7,6 +7,7 @@ public enum ErrorCode {
     BAD_DOCUMENT("22P02", 400, "mapper_parsing_exception"),
     BAD_INDEX_NAME("42602", 400, "invalid_index_name_exception"),
     INDEX_EXISTS("42P07", 400, "resource_already_exists_exception"),
+    QUERY_NOT_FOUND("42704", 404, "resource_not_found_exception"),
     INDEX_NOT_FOUND("42P01", 404, "index_not_found_exception"),
     DOCUMENT_MISSING("P0002", 404, "document_missing_exception"),
     VERSION_CONFLICT("40001", 409, "version_conflict_engine_exception"),

@@ -21,6 +21,7 @@ import io.cutline.server.rest.CatEndpoints;
 import io.cutline.server.rest.ClusterEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
+import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.sql.session.SqlService;
 import io.micrometer.core.instrument.Gauge;
@@ -35,6 +36,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,8 @@ public final class Node implements AutoCloseable {
 
     /** A request is copied a few times on its way to the shards, so requests get only this part of the heap. */
     private static final int HEAP_SHARES = 8;
+
+    private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(5);
 
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
@@ -108,6 +112,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         LOG.info("stopping");
+        ports.drain(TIME_TO_ANSWER);
         ports.close();
         reuse.close();
         drills.close();
@@ -153,6 +158,7 @@ public final class Node implements AutoCloseable {
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
         new BulkEndpoint(cluster.documents(), cuts).addTo(router);
         new SqlEndpoint(sessions).addTo(router);
+        new QueryEndpoints(sessions.activity()).addTo(router);
         router.needing(Right.READ)
                 .add(
                         "GET",
@@ -168,7 +174,8 @@ public final class Node implements AutoCloseable {
                         new JvmThreadMetrics(),
                         new ProcessorMetrics(),
                         new FileDescriptorMetrics(),
-                        new UptimeMetrics())
+                        new UptimeMetrics(),
+                        sessions.activity())
                 .forEach(binder -> binder.bindTo(meters));
         Gauge.builder("cutline.http.in.flight.bytes", bodies::usedBytes).register(meters);
         Gauge.builder("cutline.cut.age.seconds", () -> cuts.ageMillis() / 1000).register(meters);

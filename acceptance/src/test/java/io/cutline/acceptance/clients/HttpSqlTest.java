@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,31 @@ class HttpSqlTest {
         assertThat(answer.get("stats").fieldNames())
                 .toIterable()
                 .contains("keys_pushed", "docs_visited", "bytes_shipped", "retries", "hedges");
+    }
+
+    @Test
+    void anOperatorFindsAnEndlessQueryCancelsItAndFindsItInTheLog() {
+        String sql = "select max(a.n + b.n * c.n) from parts a, parts b, parts c where c.maker <> 'it''s'";
+        CompletableFuture<RestClient.Response> answer =
+                CompletableFuture.supplyAsync(() -> rest.sql(sql), Thread::startVirtualThread);
+        JsonNode listed = await().atMost(Duration.ofMinutes(1))
+                .until(
+                        () -> rest.get("/_cat/queries?format=json")
+                                .require()
+                                .valueStream()
+                                .filter(query -> query.get("sql").asText().equals(sql))
+                                .filter(query -> query.get("elapsed_ms").asLong() > 1000)
+                                .findAny(),
+                        Optional::isPresent)
+                .orElseThrow();
+        String cancel = "/_queries/" + listed.get("id").asText() + "/_cancel";
+        rest.post(cancel, "").require();
+        assertThat(answer.join().json().at("/error/sqlstate").asText()).isEqualTo("57014");
+        assertThat(rest.post(cancel, "").status()).isEqualTo(404);
+        assertThat(cluster.dir().resolve("n0.log")).content().contains("ms for cutline: " + sql);
+        assertThat(rest.get("/metrics").body())
+                .contains("cutline_cut_refusals_total", "cutline_replication_lag_entries")
+                .containsPattern("cutline_query_seconds_count [1-9]");
     }
 
     @Test

@@ -7,12 +7,14 @@ import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The operator's commands, on a cluster of its own. */
 class LauncherTest {
@@ -61,6 +63,20 @@ class LauncherTest {
                 .until(() -> !Files.readString(cluster.dir().resolve("n0.log")).matches("(?s).*Founding.*Founding.*"));
         cutline("cluster", "start", dir).require();
         rest.get("/kept/_doc/1").require();
+    }
+
+    @Test
+    void theArchiveRunsWithoutSourcesOrMaven(@TempDir Path elsewhere) throws IOException {
+        String archive = cutline("archive").require().strip();
+        Program.run(Map.of(), "tar", "xzf", archive, "-C", elsewhere.toString()).require();
+        Files.writeString(elsewhere.resolve("mvn"), "exit 1").toFile().setExecutable(true);
+        Map<String, String> noMaven = Map.of("PATH", elsewhere + ":" + System.getenv("PATH"), "CUTLINE_NO_BUILD", "");
+        String unpacked = elsewhere.resolve("cutline/bin/cutline").toString();
+
+        cutline("cluster", "stop", dir).require();
+        Program.run(noMaven, unpacked, "cluster", "start", dir).require();
+        assertThat(rest.sql("SELECT 6 * 7").require().get("rows")).hasToString("[[42]]");
+        assertThat(Program.run(noMaven, unpacked, "bench", "--help").require()).contains("--profile");
     }
 
     private static Program cutline(String... arguments) throws IOException {

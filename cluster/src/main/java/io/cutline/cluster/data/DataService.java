@@ -29,6 +29,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
@@ -50,6 +51,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final WriteAdmission admission;
     private final InstantSource wallClock;
     private final Map<UUID, GroupCopy> copies = new ConcurrentHashMap<>();
+    private final LongAdder refusals = new LongAdder();
     private final AtomicInteger hurried = new AtomicInteger();
     private final ThreadScheduler holds = new ThreadScheduler("holds");
     private final ExecutorService requests = new ThreadPoolExecutor(
@@ -159,6 +161,14 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         return Optional.empty();
     }
 
+    /** The most entries that any copy here knows to be committed, and has not applied. */
+    public long lagInEntries() {
+        return copies.values().stream()
+                .map(copy -> copy.raft().status())
+                .mapToLong(status -> status.commitIndex() - status.appliedIndex())
+                .reduce(0, Math::max);
+    }
+
     @Override
     public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
         GroupCopy copy = copies.get(group);
@@ -166,7 +176,20 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 && catalog.state()
                         .dataGroups()
                         .noneMatch(now -> now.id().equals(group) && copy.wasLeftBehindBy(now, self));
-        return speaks ? copy.committedAt(early, late) : CompletableFuture.completedFuture(Optional.empty());
+        if (!speaks) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return copy.committedAt(early, late).thenApply(answer -> {
+            if (answer.isEmpty() && copy.raft().role() == RaftCopy.Role.LEADER) {
+                refusals.increment();
+            }
+            return answer;
+        });
+    }
+
+    /** How often a leader here has declined to vouch for an instant. */
+    public long refusals() {
+        return refusals.sum();
     }
 
     private GroupCalls.Leading leading(UUID group) {

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and not at the next command."
+            "  build    Builds now, and not at the next command.",
+            "  archive  Builds build/cutline.tar.gz, which runs wherever there is a JDK."
         })
 public final class Main {
     @Option(

@@ -18,10 +18,12 @@ import org.slf4j.LoggerFactory;
 
 /** One connection, with blocking calls for its own thread. It holds a bounded number of bytes each way. */
 public final class Client {
+    /** The patience between two requests. */
     public static final Duration FOREVER = Duration.ofNanos(Long.MAX_VALUE);
 
     private static final Logger LOG = LoggerFactory.getLogger(Client.class);
     private static final Object END = new Object();
+    private static final Object LEAVE = new Object();
     private static final int INBOX_BYTES = 256 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
@@ -32,6 +34,7 @@ public final class Client {
     private final AtomicLong inboxBytes = new AtomicLong();
     private volatile Runnable cancelWork = () -> {};
     private ChannelFuture lastWrite;
+    private boolean leaving;
 
     /** Whether the connection's thread has ended. Used on the event loop only. */
     private boolean finished;
@@ -45,7 +48,12 @@ public final class Client {
 
     /** The next message, which the caller must release. Gives the client up if it stays silent for this long. */
     public Object receive(Duration patience) {
-        Object message = poll(patience);
+        boolean betweenRequests = patience.equals(FOREVER);
+        Object message = leaving && betweenRequests ? inbox.poll() : poll(patience);
+        if (message == LEAVE) {
+            leaving = true;
+            return receive(patience);
+        }
         if (message == null || message == END) {
             throw new ClientGone();
         }
@@ -72,6 +80,11 @@ public final class Client {
     /** Names what to run, on a network thread and perhaps many times, once the client has gone. */
     public void whenGone(Runnable cancelWork) {
         this.cancelWork = cancelWork;
+    }
+
+    /** From any thread: ends the connection once it has answered what it has been sent. */
+    void leaveWhenIdle() {
+        inbox.add(LEAVE);
     }
 
     void serve(Protocol protocol) {

@@ -1,6 +1,7 @@
 package io.cutline.server.net;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -12,6 +13,12 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +31,9 @@ public final class Ports implements AutoCloseable {
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
             new DefaultThreadFactory("client-io", true),
             NioIoHandler.newFactory());
+
+    private final List<Channel> listeners = new CopyOnWriteArrayList<>();
+    private final Map<Client, CompletableFuture<Void>> clients = new ConcurrentHashMap<>();
 
     /** Serves a protocol until {@link #close}, and returns the port, which is chosen here if the address has 0. */
     public int listen(InetSocketAddress address, Protocol protocol, ThreadFactory threads) throws IOException {
@@ -43,7 +53,17 @@ public final class Ports implements AutoCloseable {
                         channel.closeFuture().addListener(_ -> places.release());
                         protocol.codecs().forEach(channel.pipeline()::addLast);
                         Client client = new Client(channel);
-                        threads.newThread(() -> client.serve(protocol)).start();
+                        CompletableFuture<Void> left = new CompletableFuture<>();
+                        clients.put(client, left);
+                        threads.newThread(() -> {
+                                    try {
+                                        client.serve(protocol);
+                                    } finally {
+                                        clients.remove(client);
+                                        left.complete(null);
+                                    }
+                                })
+                                .start();
                     }
                 })
                 .bind(address)
@@ -57,7 +77,17 @@ public final class Ports implements AutoCloseable {
                                     bound.cause().getMessage()),
                     bound.cause());
         }
+        listeners.add(bound.channel());
         return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    }
+
+    /** Stops listening, and waits for the requests that have arrived to be answered. */
+    public void drain(Duration patience) {
+        listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+        clients.keySet().forEach(Client::leaveWhenIdle);
+        CompletableFuture.allOf(clients.values().toArray(CompletableFuture[]::new))
+                .completeOnTimeout(null, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
     }
 
     /** Stops listening and drops every client, which cancels its query. */

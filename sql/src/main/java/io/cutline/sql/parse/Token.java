@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -26,6 +27,30 @@ public record Token(Kind kind, String text, int at) {
 
     public boolean isIn(Set<String> keywords) {
         return (kind == Kind.WORD || kind == Kind.SYMBOL) && keywords.contains(text);
+    }
+
+    /** A statement for people to read: on one line, without comments, and cut short after about this many characters. */
+    public static String spell(List<Token> tokens, int mostCharacters) {
+        StringBuilder text = new StringBuilder();
+        int end = tokens.getFirst().at();
+        for (int i = 0; i < tokens.size() && text.length() <= mostCharacters; i++) {
+            String spelling = tokens.get(i).spelling();
+            text.append(tokens.get(i).at() > end ? " " : "").append(spelling);
+            end = tokens.get(i).at() + spelling.length();
+        }
+        return text.length() > mostCharacters
+                ? text.substring(0, mostCharacters) + "..."
+                : text.toString().strip();
+    }
+
+    private String spelling() {
+        return switch (kind) {
+            case QUOTED -> '"' + text.replace("\"", "\"\"") + '"';
+            case STRING -> "'" + text.replace("'", "''") + "'";
+            case PARAMETER -> "$" + text;
+            case WORD, NUMBER, SYMBOL -> text;
+            case END -> "";
+        };
     }
 
     boolean isWord() {

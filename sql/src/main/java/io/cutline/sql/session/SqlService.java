@@ -30,10 +30,11 @@ public final class SqlService implements Sessions {
             InstantSource clock,
             Compiler compiler,
             RecentQueries recent,
+            Activity activity,
             Caller caller) {
         Host seenBy(Caller other) {
             Catalog readable = new ReadableCatalog(catalog, other);
-            return new Host(readable, cuts, engine, scheduler, clock, compiler.over(readable), recent, other);
+            return new Host(readable, cuts, engine, scheduler, clock, compiler.over(readable), recent, activity, other);
         }
     }
 
@@ -56,12 +57,17 @@ public final class SqlService implements Sessions {
                 clock,
                 new Compiler(catalog),
                 new RecentQueries(scheduler),
+                new Activity(scheduler::nanoTime),
                 Caller.UNRESTRICTED);
     }
 
     @Override
     public Session open(Map<String, String> startup, Caller caller) {
         return new SqlSession(host.seenBy(caller), new Settings(startup));
+    }
+
+    public Activity activity() {
+        return host.activity();
     }
 
     public RecentQueries.Samples recentQueries() {

@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 final class SqlSession implements Session {
     private static final int MAX_NAMED_STATEMENTS = 10_000;
 
+    private final SqlService.Host host;
     private final Compiler compiler;
     private final Settings settings;
     private final Transaction transaction;
@@ -31,6 +32,7 @@ final class SqlSession implements Session {
     private final Map<String, Prepared> named = new HashMap<>();
 
     SqlSession(SqlService.Host host, Settings settings) {
+        this.host = host;
         this.compiler = host.compiler();
         this.settings = settings;
         this.transaction = new Transaction(host, settings);
@@ -55,6 +57,7 @@ final class SqlSession implements Session {
             return command(parseCommand(tokens, List.of()));
         }
         return started(
+                tokens,
                 watch -> queries.start(new PreparedQuery(compiler, tokens, List.of(), false, watch), List.of(), watch));
     }
 
@@ -89,13 +92,14 @@ final class SqlSession implements Session {
     @Override
     public Result execute(Prepared statement, List<Object> values) {
         return guarded(() -> statement instanceof PreparedQuery query
-                ? started(watch -> queries.start(query, values, watch))
+                ? started(query.tokens(), watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
     }
 
-    private Result started(Function<Watch, Result> query) {
+    private Result started(List<Token> tokens, Function<Watch, Result> query) {
         transaction.requireNotFailed();
         Watch watch = queries.watch();
+        host.activity().begin(host.caller(), tokens, watch);
         try {
             return query.apply(watch);
         } catch (RuntimeException e) {

@@ -16,6 +16,8 @@ final class Watch implements AutoCloseable {
     private CutlineException reason;
     private Consumer<CutlineException> stop = _ -> {};
 
+    private Runnable closed = () -> {};
+
     /** @param timeout zero for none */
     Watch(Scheduler scheduler, Duration timeout) {
         this.timer = timeout.isZero()
@@ -46,6 +48,10 @@ final class Watch implements AutoCloseable {
         }
     }
 
+    void onClose(Runnable action) {
+        closed = action;
+    }
+
     synchronized void check() {
         if (reason != null) {
             throw reason;
@@ -67,5 +73,6 @@ final class Watch implements AutoCloseable {
     public void close() {
         timer.ifPresent(Scheduler.Timer::cancel);
         onCancel(_ -> {});
+        closed.run();
     }
 }
