@@ -86,4 +86,4 @@ and gathering the output. Tuning will not close that gap. One set of postings fo
 1.4 ms when built once, might. That became [projections](join-cpu.md).
 
 Several shards of 8 million documents do not fit the budget of a 2 GB heap. They would evict and rebuild in turn. Moving codes
-and dictionaries off the heap, into mapped files, is the way out.
+and dictionaries off the heap, into mapped files, is the way out. [Later](real-size.md) we moved the codes, and found that files would not do.

@@ -132,3 +132,4 @@ rewound to before any projection was built. We had assumed that it covered them.
 ## Later
 
 [light-joins.md](light-joins.md) goes on from here. Among other things, it reverses "by group and not by node".
+[top-k.md](top-k.md) and [real-size.md](real-size.md) take up `latest` and memory.

@@ -96,6 +96,6 @@ The aim is 3 CPU-ms a join. At 100 joins/s of the mix with no writes, on the loa
 at work, scan threads took 17 CPU-ms a join and coordinators 5. In one profile of 360 samples, the shards' own scanning
 was about 40% of a node, and the workers' join and aggregation 12%.
 
-Next to try: fetch the table's wide columns last; answer an anti join with a bitmap over the table's keys; fill
+Wide columns are now fetched last [under a LIMIT](top-k.md). Next to try: answer an anti join with a bitmap over the table's keys; fill
 independent tables at once. What outgrows memory is the subject of
 [big joins](big-joins.md).
