@@ -3,13 +3,13 @@ package io.cutline.join;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
-import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.KeyCosts;
 import io.cutline.join.strategy.Shortlist;
 import io.cutline.join.strategy.Split;
 import io.cutline.join.strategy.Strategy;
 import io.cutline.join.worker.Fragment;
+import io.cutline.join.worker.Traffic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -189,6 +189,9 @@ final class Explanation {
                 slowest.node(),
                 slowest.firstShard(),
                 slowest.shards() - 1));
+        if (traffic.relays() > 0) {
+            lines.add(format("%s  Relays: %,d", indent, traffic.relays()));
+        }
     }
 
     /** By identity, since a query may scan one index twice in the same way. */

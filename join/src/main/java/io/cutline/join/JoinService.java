@@ -6,6 +6,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.join.admission.Admission;
 import io.cutline.join.dispatch.Dispatcher;
+import io.cutline.join.dispatch.Relay;
 import io.cutline.join.operator.Memory;
 import io.cutline.join.spill.SpillFolder;
 import io.cutline.join.strategy.Binding;
@@ -55,7 +56,7 @@ public final class JoinService implements Engine, AutoCloseable {
         coordinator = new Coordinator(
                 host,
                 settings,
-                new Dispatcher(host.transport(), host.scheduler(), host.catalog()),
+                new Dispatcher(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
                 admission,
                 Executors.newCachedThreadPool(
@@ -65,6 +66,13 @@ public final class JoinService implements Engine, AutoCloseable {
                 meters.counter("cutline.query.restarts"),
                 meters.counter("cutline.scan.retries"),
                 meters.counter("cutline.scan.hedges"));
+        Relay relay = new Relay(
+                coordinator.dispatcher(),
+                request -> worker.start(request, true),
+                coordinator.threads(),
+                accounts,
+                settings.pageBytes());
+        relay.serve();
         host.transport().serve(Share.RUN, (_, share) -> share.start(coordinator));
         Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
@@ -73,7 +81,8 @@ public final class JoinService implements Engine, AutoCloseable {
         Gauge.builder("cutline.queries.running", admission::running).register(meters);
         Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
-        Gauge.builder("cutline.fragments.held", worker::fragmentsHeld).register(meters);
+        Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
+                .register(meters);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.cutline.join;
 
+import io.cutline.join.dispatch.Branching;
 import io.cutline.join.spill.Spill;
 
 /**
@@ -21,8 +22,9 @@ public record JoinSettings(
         int cores,
         long pageBytes,
         Spill.Limits spill,
-        long shareRows) {
-    /** With the usual limits on spilling and sharing, unless a system property of the setting's name says otherwise. */
+        long shareRows,
+        Branching branching) {
+    /** With the usual limits on spilling, sharing and branching, unless a system property of the setting's name says otherwise. */
     public JoinSettings(
             long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
         this(
@@ -36,17 +38,31 @@ public record JoinSettings(
                         Long.getLong("cutline.spill_above", queryMemoryBytes / 4 * 3),
                         Long.getLong("cutline.query_spill", 32L << 30),
                         Long.getLong("cutline.spill_leaves_free", 1L << 30)),
-                Long.getLong("cutline.share_rows", 250_000));
+                Long.getLong("cutline.share_rows", 250_000),
+                Branching.fromSystem());
     }
 
     public JoinSettings with(Spill.Limits other) {
         return new JoinSettings(
-                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, other, shareRows);
+                queryMemoryBytes,
+                nodeMemoryBytes,
+                maxRunning,
+                maxQueued,
+                cores,
+                pageBytes,
+                other,
+                shareRows,
+                branching);
     }
 
     public JoinSettings withShareRows(long other) {
         return new JoinSettings(
-                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, other);
+                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, other, branching);
+    }
+
+    public JoinSettings with(Branching other) {
+        return new JoinSettings(
+                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, shareRows, other);
     }
 
     /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */

@@ -2,9 +2,9 @@ package io.cutline.join;
 
 import io.cutline.core.data.Batch;
 import io.cutline.join.dispatch.FanOut;
-import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.strategy.Flow;
 import io.cutline.join.strategy.Split;
+import io.cutline.join.worker.Traffic;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one scan of a query did. The query's thread writes it, and any thread may read it. */

@@ -1,5 +1,6 @@
 package io.cutline.join;
 
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
@@ -7,7 +8,6 @@ import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.join.dispatch.Dispatcher;
-import io.cutline.join.dispatch.Traffic;
 import io.cutline.join.operator.Context;
 import io.cutline.join.operator.Gathering;
 import io.cutline.join.operator.JoinTable;
@@ -27,6 +27,7 @@ import io.cutline.join.worker.Fragment;
 import io.cutline.join.worker.Packed;
 import io.cutline.join.worker.Sample;
 import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.Traffic;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
 import java.util.Map;
@@ -88,12 +89,12 @@ final class Scans implements Planner.Counts {
         Fragment.Target target = new Fragment.Target(index);
         IntStream local = index.groups().stream()
                 .filter(group -> group.members().contains(coordinator.self()))
-                .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
+                .flatMapToInt(Scans::shardsOf);
         Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
         if (sample.shards() == 0) {
             Fragment fragment = new Fragment(Fragment.Goal.SAMPLE, target, spec, List.of(), Map.of(), List.of());
             Gathering rows = new Gathering(memory);
-            drain(open(index, cursors(index, allShards(index).limit(SAMPLED_SHARDS)), fragment, memory), rows);
+            drain(open(index, cursors(index, sampledShards(index).limit(SAMPLED_SHARDS)), fragment, memory), rows);
             sample = rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
         }
         double scale = (double) index.settings().shards() / sample.shards();
@@ -112,7 +113,7 @@ final class Scans implements Planner.Counts {
         var fragment = new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, List.of(), Map.of(), first);
         try (Memory held = memory.part()) {
             Gathering rows = new Gathering(held);
-            drain(open(index, cursors(index, allShards(index).limit(1)), fragment, held), rows);
+            drain(open(index, cursors(index, sampledShards(index).limit(1)), fragment, held), rows);
             return rows.drain(List.of(column.type())).column(0);
         }
     }
@@ -209,7 +210,7 @@ final class Scans implements Planner.Counts {
     private Pages open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment);
         held.add(packed.size());
-        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape());
+        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
         return new Pages(coordinator, control, job, held);
     }
 
@@ -233,6 +234,15 @@ final class Scans implements Planner.Counts {
             }
         }
         return true;
+    }
+
+    /** Each node has a group of its own to ask, or one group's copies would hear of every query in the cluster. */
+    private IntStream sampledShards(IndexInfo index) {
+        return shardsOf(index.groupOf(index.shardOf(coordinator.self())));
+    }
+
+    private static IntStream shardsOf(GroupInfo group) {
+        return IntStream.range(group.firstShard(), group.firstShard() + group.shardCount());
     }
 
     private static IntStream allShards(IndexInfo index) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.CutlineException;
 import io.cutline.cut.Cut;
+import io.cutline.join.dispatch.Branching;
 import io.cutline.join.plan.Plan;
 import io.cutline.join.spill.Spill;
 import java.io.IOException;
@@ -32,30 +33,35 @@ class RandomPlansTest {
     Path folder;
 
     @ParameterizedTest(
-            name = "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes, shares of {4} rows")
+            name =
+                    "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes, shares of {4} rows, fan-out {5}")
     @CsvSource({
-        "65000, 8000000, 0, 100000000, 1000",
-        "65, 8000000, 0, 100000000, 1000",
-        "1, 8000000, 0, 100000000, 1000",
-        "65, 1000, 5, 100000000, 1000",
-        "1, 20000, 5, 100000000, 1000",
-        "65000, 1, 5, 100000000, 1000",
-        "65000, 8000000, 0, 2000, 1000",
-        "65, 1000, 5, 30000, 1000",
-        "65, 8000000, 5, 100000000, 20",
-        "65, 1, 5, 100000000, 20",
-        "65000, 1000, 0, 2000, 2"
+        "65000, 8000000, 0, 100000000, 1000, 0",
+        "65, 8000000, 0, 100000000, 1000, 0",
+        "1, 8000000, 0, 100000000, 1000, 0",
+        "65, 1000, 5, 100000000, 1000, 0",
+        "1, 20000, 5, 100000000, 1000, 0",
+        "65000, 1, 5, 100000000, 1000, 0",
+        "65000, 8000000, 0, 2000, 1000, 0",
+        "65, 1000, 5, 30000, 1000, 0",
+        "65, 8000000, 5, 100000000, 20, 0",
+        "65, 1, 5, 100000000, 20, 0",
+        "65000, 1000, 0, 2000, 2, 0",
+        "65000, 8000000, 0, 100000000, 1000, 2",
+        "65, 1000, 5, 30000, 1000, 2",
+        "1, 20000, 5, 100000000, 20, 3"
     })
-    void everyPlanGivesTheRowsOfTheReference(int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows)
-            throws IOException {
+    void everyPlanGivesTheRowsOfTheReference(
+            int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows, int fanOut) throws IOException {
         long seed = SEED + cap + pageBytes;
         RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
         try (TestCluster cluster = new TestCluster(
                 folder,
                 TestCluster.settings(pageBytes)
                         .with(new Spill.Limits(spillAbove, 1 << 30, 0))
-                        .withShareRows(shareRows))) {
-            Reference reference = load(cluster, random, cap);
+                        .withShareRows(shareRows)
+                        .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut)))) {
+            Reference reference = load(cluster, random, cap, fanOut == 0 ? 1 : 5);
             Cut cut = cluster.cut();
             for (var size : SIZES.entrySet()) {
                 // Every copy is now ahead of the cut, and has to rewind.
@@ -112,10 +118,15 @@ class RandomPlansTest {
     }
 
     private static Reference load(TestCluster cluster, RandomPlans random, int cap) throws IOException {
+        return load(cluster, random, cap, 1);
+    }
+
+    private static Reference load(TestCluster cluster, RandomPlans random, int cap, int leastGroups)
+            throws IOException {
         Map<String, List<List<Object>>> data = new HashMap<>();
         for (var size : SIZES.entrySet()) {
             data.put(size.getKey(), random.rows(size.getValue()));
-            cluster.create(size.getKey(), RandomPlans.MAPPING, 1 + data.size() % 3, cap);
+            cluster.create(size.getKey(), RandomPlans.MAPPING, leastGroups + data.size() % 3, cap);
             cluster.load(size.getKey(), data.get(size.getKey()));
         }
         return new Reference(data);

@@ -9,7 +9,7 @@ enum Strain {
     SPILLING,
     /** A driving side of two rows is divided among nodes. */
     DIVIDED,
-    /** Both, with room enough that one query mixes tables in memory and on disk. */
+    /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. */
     MIXED,
     /** Every repeated query is answered from what its owner keeps, whatever that costs. */
     REUSED;
@@ -20,7 +20,16 @@ enum Strain {
             case REUSED -> Map.of("cutline.reuse_eager", "true");
             case SPILLING -> Map.of("cutline.spill_above", "256");
             case DIVIDED -> Map.of("cutline.share_rows", "1");
-            case MIXED -> Map.of("cutline.spill_above", "16384", "cutline.share_rows", "8");
+            case MIXED ->
+                Map.of(
+                        "cutline.spill_above",
+                        "16384",
+                        "cutline.share_rows",
+                        "8",
+                        "cutline.tree_above",
+                        "1",
+                        "cutline.fan_out",
+                        "2");
         };
     }
 

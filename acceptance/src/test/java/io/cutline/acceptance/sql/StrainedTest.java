@@ -10,13 +10,13 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The handwritten cases and the random joins again, with key filters, spilling and divided joins forced on them. */
+/** The handwritten cases and the random joins again, with key filters, spilling, divided joins and relays forced on them. */
 class StrainedTest {
     private static final int EXPLAINED = 60;
 
     @ParameterizedTest(name = "{0}")
-    @CsvSource({"DIVIDED,Share 2 of", "MIXED,bytes_spilled.:[1-9]", "SPILLING,bytes_spilled.:[1-9]"})
-    void everyAnswerEqualsPostgres(Strain strain, String signOfStrain) throws IOException, SQLException {
+    @CsvSource({"DIVIDED,Share 2 of", "MIXED,bytes_spilled.:[1-9];Relays: [1-9]", "SPILLING,bytes_spilled.:[1-9]"})
+    void everyAnswerEqualsPostgres(Strain strain, String signsOfStrain) throws IOException, SQLException {
         try (Twins twins = new Twins(strain)) {
             SqlCasesTest.run("tables", SqlCasesTest.FILES, Layout.ORDINARY, twins);
             StringBuilder reports = new StringBuilder();
@@ -29,7 +29,7 @@ class StrainedTest {
                     some.forEach(query -> reports.append(twins.overHttp(query)));
                 }
             }
-            for (String sign : List.of(signOfStrain, "in a filter of")) {
+            for (String sign : (signsOfStrain + ";in a filter of").split(";", -1)) {
                 long count = Pattern.compile(sign).matcher(reports).results().count();
                 System.out.printf("%s: '%s' is in the reports %d times%n", strain, sign, count);
                 assertThat(count).as("how often a report shows '%s'", sign).isPositive();

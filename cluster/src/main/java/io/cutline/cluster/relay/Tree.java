@@ -40,7 +40,7 @@ public record Tree(int fanOut) {
     }
 
     /** The least fan-out that needs no more levels. */
-    int width(int nodes) {
+    public int width(int nodes) {
         int levels = levels(nodes);
         int width = 1;
         while (Math.powExact(width, levels) < nodes) {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Chooses a copy for each part in turn: the one that would finish it soonest, given what the others already got. */
 final class Assignment {
@@ -75,8 +76,21 @@ final class Assignment {
         return true;
     }
 
-    Map<String, List<Part>> partsByNode() {
-        return partsByNode;
+    /** A node's groups go in one request, and each range in one of its own. */
+    void forEachRequest(BiConsumer<String, List<Part>> send) {
+        partsByNode.forEach((node, parts) -> {
+            List<Part> groups = new ArrayList<>();
+            for (Part part : parts) {
+                if (part.isRange()) {
+                    send.accept(node, List.of(part));
+                } else {
+                    groups.add(part);
+                }
+            }
+            if (!groups.isEmpty()) {
+                send.accept(node, groups);
+            }
+        });
     }
 
     private double cost(Part part, String node, int partsLeft) {

@@ -30,6 +30,10 @@ final class Attempt {
         return open;
     }
 
+    boolean isToRelay() {
+        return parts.getFirst().isRange();
+    }
+
     void watchBy(Scheduler.Timer next) {
         timer = next;
     }

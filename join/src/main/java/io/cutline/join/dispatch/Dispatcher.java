@@ -5,6 +5,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.join.operator.Memory;
+import io.cutline.join.operator.Step;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
 import io.cutline.join.worker.ScanReply;
@@ -12,11 +13,12 @@ import io.cutline.join.worker.ScanRequest;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
-/** Starts the scans of one coordinator, and holds what they learn and share. Thread-safe. */
+/** Starts the scans of one node, as a coordinator or a relay, and holds what they learn and share. Thread-safe. */
 public final class Dispatcher {
     private static final int SHAPES_KEPT = 4096;
     private static final double HEDGES_PER_REQUEST = 0.1;
@@ -27,13 +29,15 @@ public final class Dispatcher {
     final Catalog catalog;
     final Peers peers;
     final Trials trials;
+    final Parts parts;
     private final SequencedMap<Integer, Pace> paces = new LinkedHashMap<>(16, 0.75f, true);
     private double hedgesSaved = MOST_HEDGES_SAVED;
 
-    public Dispatcher(Transport transport, Scheduler scheduler, Catalog catalog) {
+    public Dispatcher(Transport transport, Scheduler scheduler, Catalog catalog, Branching branching) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
+        parts = new Parts(branching, transport.self());
         trials = new Trials(this);
         peers = new Peers(transport, scheduler, trials::begin);
     }
@@ -44,8 +48,9 @@ public final class Dispatcher {
      * @param id never used before, by any node
      * @param cursors in rising order of shard
      * @param shape as {@code Fragment.shape} gives it
+     * @param merge as {@code Fragment.merge} gives it
      */
-    public record Job(UUID id, IndexInfo index, List<Cursor> cursors, Packed fragment, int shape) {}
+    public record Job(UUID id, IndexInfo index, List<Cursor> cursors, Packed fragment, int shape, List<Step> merge) {}
 
     /** Takes the requests that are for this node, which need no transport. It must not block. */
     public interface LocalWorker {
@@ -54,7 +59,13 @@ public final class Dispatcher {
 
     /** @param memory is charged for the pages that have arrived and are not yet taken */
     public FanOut open(Job job, LocalWorker local, Memory memory) {
-        return new FanOut(this, job, local, pace(job.shape()), memory);
+        return new FanOut(
+                this, job, new Requests(this, job, local, new Keepers(transport, job.id()), Optional.empty()), memory);
+    }
+
+    /** An index as it is now, if this node knows it. */
+    Optional<IndexInfo> current(String name, UUID uuid) {
+        return catalog.state().index(name).filter(index -> index.uuid().equals(uuid));
     }
 
     /** Pings a node, and says for how long it has been leaving pings unanswered. */
@@ -64,7 +75,7 @@ public final class Dispatcher {
         return Duration.ofNanos(peer.unansweredNanos());
     }
 
-    private synchronized Pace pace(int shape) {
+    synchronized Pace pace(int shape) {
         if (paces.size() > SHAPES_KEPT) {
             paces.pollFirstEntry();
         }

@@ -10,12 +10,12 @@ import io.cutline.join.operator.Memory;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
 import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.Traffic;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>Rows arrive exactly once by one rule: taking a page moves its shards' cursors, and closes every other request
  * that covers any of them. Whatever is then left without a request is asked for again, from its cursor.
+ *
+ * <p>A scan of many groups is divided into ranges, and each range goes to a {@link Relay} that has a fan-out of its own.
  */
 public final class FanOut implements AutoCloseable {
     private static final int MOST_PAGES_AHEAD = 2;
@@ -34,34 +36,35 @@ public final class FanOut implements AutoCloseable {
     private static final long SILENT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
     private static final long DEAD_AFTER_NANOS = Duration.ofMillis(3500).toNanos();
 
+    /** A relay only leaves the verdict to the coordinator, and should not add much to its wait. */
+    private static final long RELAY_DEAD_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
+    /** A relay gets time for a hedge of its own, which costs one request and not a whole range. */
+    private static final int RELAY_PATIENCE = 2;
+
     private final Dispatcher dispatcher;
     private final Dispatcher.Job job;
     private final Pace pace;
     private final Memory memory;
     private final Requests requests;
     private final Turnstile turnstile = new Turnstile(this::fail);
-    private final List<Part> unfinished = new ArrayList<>();
+    private final List<Part> unfinished;
     private final Deque<Packed> pages = new ArrayDeque<>();
     private CompletableFuture<Optional<Packed>> taker;
     private CutlineException failure;
     private boolean retryScheduled;
     private boolean windingDown;
+    private boolean moved;
+    private volatile boolean givenUp;
     private volatile List<Cursor> unread = List.of();
     private volatile Traffic traffic = Traffic.NONE;
 
-    FanOut(Dispatcher dispatcher, Dispatcher.Job job, Dispatcher.LocalWorker local, Pace pace, Memory memory) {
+    FanOut(Dispatcher dispatcher, Dispatcher.Job job, Requests requests, Memory memory) {
         this.dispatcher = dispatcher;
         this.job = job;
-        this.pace = pace;
+        this.requests = requests;
         this.memory = memory.part();
-        requests = new Requests(dispatcher, job, local);
-        List<GroupInfo> groups = job.index().groups();
-        for (int group = 0; group < groups.size(); group++) {
-            List<Cursor> cursors = within(groups.get(group), job.cursors());
-            if (!cursors.isEmpty()) {
-                unfinished.add(new Part(group, cursors));
-            }
-        }
+        pace = dispatcher.pace(job.shape());
+        unfinished = dispatcher.parts.of(job, requests.areRelayed());
     }
 
     /** The next page's {@code ScanReply.Rows}, or empty at the end. One call at a time. The first starts the scan. */
@@ -74,7 +77,7 @@ public final class FanOut implements AutoCloseable {
         return page;
     }
 
-    /** Asks for no more pages. Those on their way are still given, and then the scan ends. */
+    /** Asks for no more pages, once some cursor has moved. Those on their way are still given, and then the scan ends. */
     public void windDown() {
         turnstile.execute(() -> windingDown = true);
     }
@@ -88,15 +91,33 @@ public final class FanOut implements AutoCloseable {
         return traffic;
     }
 
+    /** Once {@link #next} has given the end: the answer of a relay that has merged its pages into these rows. */
+    ScanReply.Relayed asRelayed(Packed rows, long tookNanos) {
+        var work = new ScanReply.Work(traffic.docsVisited(), tookNanos, tookNanos);
+        return new ScanReply.Relayed(
+                new ScanReply.Page(rows, unread, List.of(), requests.areOrdered(), work), givenUp, traffic);
+    }
+
     @Override
     public void close() {
+        closeThen(() -> {});
+    }
+
+    void closeThen(Runnable after) {
         turnstile.execute(() -> fail(ErrorCode.CANCELLED.error("the scan was closed")));
+        turnstile.execute(after);
     }
 
     private void advance() {
-        if (windingDown && !unfinished.isEmpty() && unfinished.stream().allMatch(part -> part.attempts.isEmpty())) {
-            unread =
-                    unfinished.stream().flatMap(part -> part.cursors().stream()).toList();
+        List<GroupInfo> groups = currentGroups();
+        boolean stopping = windingDown && moved;
+        if (!requests.areRelayed()) {
+            takeOverSpentRanges(groups);
+        }
+        if (!unfinished.isEmpty()
+                && unfinished.stream().allMatch(part -> stopping ? part.attempts.isEmpty() : part.isSpent(groups))) {
+            givenUp = unfinished.stream().anyMatch(part -> part.isSpent(groups));
+            unread = Part.cursorsOf(unfinished);
             unfinished.clear();
         }
         if (taker != null && (failure != null || !pages.isEmpty() || unfinished.isEmpty())) {
@@ -109,23 +130,36 @@ public final class FanOut implements AutoCloseable {
             }
             taker = null;
         }
-        if (failure == null && !windingDown && pages.size() < MOST_PAGES_AHEAD) {
-            askForIdleParts();
+        if (failure == null && !stopping && pages.size() < MOST_PAGES_AHEAD) {
+            askForIdleParts(groups);
         }
     }
 
-    private void askForIdleParts() {
+    private void takeOverSpentRanges(List<GroupInfo> groups) {
+        for (int i = unfinished.size() - 1; i >= 0; i--) {
+            if (unfinished.get(i).isSpent(groups)) {
+                unfinished.addAll(
+                        Parts.byGroup(job.index(), unfinished.remove(i).cursors(), false));
+            }
+        }
+    }
+
+    private void askForIdleParts(List<GroupInfo> groups) {
+        List<Part> idle = unfinished.stream()
+                .filter(part -> part.attempts.isEmpty() && !part.isSpent(groups))
+                .toList();
+        if (idle.isEmpty()) {
+            return;
+        }
         Assignment assignment = new Assignment(dispatcher, pace);
-        List<Part> idle =
-                unfinished.stream().filter(part -> part.attempts.isEmpty()).toList();
-        if (!assignment.addAll(idle, currentGroups())) {
+        if (!assignment.addAll(idle, groups)) {
             retryLater();
         }
-        assignment.partsByNode().forEach((node, parts) -> {
+        assignment.forEachRequest((node, parts) -> {
             dispatcher.earnHedge();
             send(node, parts);
         });
-        if (!idle.isEmpty() && traffic.bytesReceived() == 0) {
+        if (traffic.bytesReceived() == 0) {
             dispatcher.trials.offer(job, pace);
         }
     }
@@ -133,10 +167,7 @@ public final class FanOut implements AutoCloseable {
     /** Copies may have moved since the query began. */
     private List<GroupInfo> currentGroups() {
         return dispatcher
-                .catalog
-                .state()
-                .index(job.index().name())
-                .filter(index -> index.uuid().equals(job.index().uuid()))
+                .current(job.index().name(), job.index().uuid())
                 .orElse(job.index())
                 .groups();
     }
@@ -156,7 +187,7 @@ public final class FanOut implements AutoCloseable {
     }
 
     private void send(String node, List<Part> parts) {
-        Attempt attempt = requests.send(node, parts);
+        Attempt attempt = requests.send(node, parts, unfinished.size());
         traffic = traffic.sent(attempt.request.fragment().map(Packed::size).orElse(0));
         watchAfter(Math.min(patienceNanos(attempt), FIRST_WATCH_NANOS), attempt);
         attempt.reply.whenCompleteAsync((reply, error) -> settle(attempt, reply, error), turnstile);
@@ -167,9 +198,10 @@ public final class FanOut implements AutoCloseable {
             try {
                 switch (reply) {
                     case ScanReply.Page page -> take(attempt, page);
+                    case ScanReply.Relayed relayed -> take(attempt, relayed);
                     case ScanReply.Forgotten _ -> {
                         requests.close(attempt);
-                        requests.forgottenBy(attempt.node);
+                        requests.forgotten(attempt);
                     }
                     case null -> giveUp(attempt, CutlineException.of(error), 0);
                 }
@@ -180,15 +212,24 @@ public final class FanOut implements AutoCloseable {
         }
     }
 
+    private void take(Attempt attempt, ScanReply.Relayed relayed) {
+        take(attempt, relayed.page());
+        traffic = traffic.plus(relayed.below());
+        if (relayed.givenUp()) {
+            attempt.parts.forEach(Part::giveUp);
+        }
+    }
+
     private void take(Attempt attempt, ScanReply.Page page) {
         requests.close(attempt);
-        requests.answered(attempt.node, page);
+        requests.answered(attempt, page);
         measure(attempt, page);
         memory.add(page.rows().size());
         pages.add(page.rows());
         for (Part part : attempt.parts) {
             GroupInfo group = job.index().groups().get(part.group);
-            if (part.moveTo(within(group, page.remaining()))) {
+            if (part.moveTo(page.remaining(), group)) {
+                moved = true;
                 List.copyOf(part.attempts).forEach(rival -> beaten(rival, attempt));
             }
             page.refusals().stream()
@@ -208,8 +249,10 @@ public final class FanOut implements AutoCloseable {
         peer.heard();
         if (page.refusals().isEmpty()) {
             peer.delayed(Math.max(0, tookNanos - page.work().cpuNanos()));
-            dispatcher.peers.noteWait(page.work().busyNanos() - page.work().cpuNanos());
-            pace.record(page.work(), asked.size(), tookNanos);
+            if (!attempt.isToRelay()) {
+                dispatcher.peers.noteWait(page.work().busyNanos() - page.work().cpuNanos());
+            }
+            paceOf(attempt).record(page.work(), asked.size(), tookNanos);
         } else {
             peer.delayed(tookNanos + FIRST_WATCH_NANOS);
             traffic = traffic.retried();
@@ -237,7 +280,13 @@ public final class FanOut implements AutoCloseable {
         boolean passing = switch (error.code()) {
             case OVERLOADED, CANCELLED -> true;
             case UNAVAILABLE, INTERNAL -> false;
-            default -> throw error;
+            default -> {
+                // A relay cannot spill what it merges, and the coordinator can.
+                if (error.code() != ErrorCode.OUT_OF_MEMORY || !attempt.isToRelay()) {
+                    throw error;
+                }
+                yield false;
+            }
         };
         traffic = traffic.retried();
         Peers.Peer peer = dispatcher.peers.get(attempt.node);
@@ -268,7 +317,7 @@ public final class FanOut implements AutoCloseable {
         }
         Peers.Peer peer = dispatcher.peers.get(attempt.node);
         long silentNanos = attempt.countSilence(pausedNanos, peer.silentNanos());
-        if (silentNanos > DEAD_AFTER_NANOS) {
+        if (silentNanos > (requests.areRelayed() ? RELAY_DEAD_AFTER_NANOS : DEAD_AFTER_NANOS)) {
             giveUp(attempt, new NoReply(attempt.node, "it answers no ping"), silentNanos);
             advance();
             return;
@@ -288,7 +337,7 @@ public final class FanOut implements AutoCloseable {
         }
         Assignment assignment = new Assignment(dispatcher, pace);
         assignment.addAll(attempt.unhedged(), currentGroups());
-        assignment.partsByNode().forEach((node, parts) -> {
+        assignment.forEachRequest((node, parts) -> {
             boolean promising = !dispatcher.peers.get(node).isSuspect();
             if (silent || (promising && dispatcher.spendHedge(suspect))) {
                 traffic = traffic.hedged();
@@ -301,7 +350,7 @@ public final class FanOut implements AutoCloseable {
         if (failure == null) {
             failure = CutlineException.of(cause);
             unfinished.forEach(part -> List.copyOf(part.attempts).forEach(requests::abandon));
-            requests.releaseFragment();
+            requests.end();
             pages.clear();
             memory.close();
             advance();
@@ -309,8 +358,17 @@ public final class FanOut implements AutoCloseable {
     }
 
     private long patienceNanos(Attempt attempt) {
-        return pace.patienceNanos(
-                attempt.request.cursors().size(), job.fragment().size());
+        long nanos = paceOf(attempt)
+                .patienceNanos(attempt.request.cursors().size(), job.fragment().size());
+        return attempt.isToRelay() ? RELAY_PATIENCE * nanos : nanos;
+    }
+
+    /** Relays have a pace of their own, and another at each level. */
+    private Pace paceOf(Attempt attempt) {
+        return attempt.isToRelay()
+                ? dispatcher.pace(Objects.hash(
+                        job.shape(), Integer.numberOfLeadingZeros(job.cursors().size())))
+                : pace;
     }
 
     private long age(Attempt attempt) {
@@ -319,16 +377,5 @@ public final class FanOut implements AutoCloseable {
 
     private long now() {
         return dispatcher.scheduler.nanoTime();
-    }
-
-    private static List<Cursor> within(GroupInfo group, List<Cursor> cursors) {
-        List<Cursor> found = new ArrayList<>();
-        for (Cursor cursor : cursors) {
-            if (group.holds(cursor.shard())) {
-                found.add(cursor);
-            }
-        }
-        found.sort(Comparator.comparingInt(Cursor::shard));
-        return found;
     }
 }

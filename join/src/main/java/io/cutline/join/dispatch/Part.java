@@ -1,17 +1,20 @@
 package io.cutline.join.dispatch;
 
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.ScanReply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** What remains of a scan in one replication group, whose shards have their copies on the same nodes. */
+/** What remains of a scan in one replication group, whose shards have their copies on the same nodes, or in a range of groups. */
 final class Part {
     private static final long LEAST_REST_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MOST_REST_NANOS = Duration.ofMillis(200).toNanos();
@@ -45,25 +48,54 @@ final class Part {
         }
     }
 
-    /** The group's position in its index. */
+    /** Only a coordinator that asks a group's copies itself may find that none can serve. The others ask each node once. */
+    enum Kind {
+        GROUP,
+        /** A group, in a relay's scan. */
+        ON_RELAY,
+        /** Several groups, for a relay. */
+        RANGE
+    }
+
+    /** The position in its index of the group whose members may be asked. */
     final int group;
+
+    private final Kind kind;
+    private boolean givenUp;
 
     final List<Attempt> attempts = new ArrayList<>(2);
     private List<Cursor> cursors;
     /** The last from each node, since the cursors last moved. */
     private final Map<String, Setback> setbacks = new TreeMap<>();
 
-    Part(int group, List<Cursor> cursors) {
+    Part(int group, List<Cursor> cursors, Kind kind) {
         this.group = group;
+        this.kind = kind;
         this.cursors = cursors;
+    }
+
+    /** In rising order of shard. */
+    static List<Cursor> cursorsOf(List<Part> parts) {
+        return sorted(parts.stream().flatMap(part -> part.cursors.stream()));
+    }
+
+    private static List<Cursor> sorted(Stream<Cursor> cursors) {
+        return cursors.sorted(Comparator.comparingInt(Cursor::shard)).toList();
+    }
+
+    boolean isRange() {
+        return kind == Kind.RANGE;
     }
 
     List<Cursor> cursors() {
         return cursors;
     }
 
-    /** Says whether these differ from the cursors that it had. */
-    boolean moveTo(List<Cursor> remaining) {
+    /** Takes its own from what remains of a request, and says whether they differ from the cursors that it had. */
+    boolean moveTo(List<Cursor> ofRequest, GroupInfo own) {
+        List<Cursor> remaining = ofRequest.isEmpty()
+                ? List.of()
+                : sorted(ofRequest.stream().filter(cursor -> isRange() || own.holds(cursor.shard())));
         if (remaining.equals(cursors)) {
             return false;
         }
@@ -74,6 +106,18 @@ final class Part {
 
     void setBack(String node, Setback setback) {
         setbacks.merge(node, setback, Setback::followedBy);
+    }
+
+    /** A relay has found no copy for some of it, and another would hardly do better. */
+    void giveUp() {
+        givenUp = true;
+    }
+
+    /** Whether it has to be left to the coordinator, group by group. */
+    boolean isSpent(List<GroupInfo> groups) {
+        return kind != Kind.GROUP
+                && attempts.isEmpty()
+                && (givenUp || setbacks.keySet().containsAll(groups.get(group).members()));
     }
 
     boolean wasSetBackBy(String node) {
@@ -88,9 +132,11 @@ final class Part {
             }
         }
         Setback last = setbacks.get(node);
-        return last == null
-                || nowNanos - last.toNanos()
-                        >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
+        if (last == null || kind != Kind.GROUP) {
+            return last == null && !givenUp;
+        }
+        return nowNanos - last.toNanos()
+                >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
     }
 
     /** A node that has spoken since it was given up as silent deserves another try. */
@@ -103,7 +149,7 @@ final class Part {
 
     /** Whether all the copies have been failing at once, for so long that the query should. */
     boolean isHopeless(List<String> members, long nowNanos) {
-        if (!setbacks.keySet().containsAll(members)) {
+        if (kind != Kind.GROUP || !setbacks.keySet().containsAll(members)) {
             return false;
         }
         List<Setback> all = members.stream().map(setbacks::get).toList();

@@ -73,7 +73,7 @@ final class Trials {
                 long dueNanos = now()
                         + pace.patienceNanos(cursors.size(), job.fragment().size());
                 var request =
-                        new ScanRequest(job.id(), Optional.of(job.fragment()), cursors, false, TIMEOUT.toMillis());
+                        new ScanRequest(job.id(), Optional.of(job.fragment()), cursors, false, TIMEOUT.toMillis(), 1);
                 dispatcher
                         .transport
                         .call(node, WorkerCalls.SCAN, request, TIMEOUT)

@@ -57,6 +57,16 @@ public record Fragment(
         return shape;
     }
 
+    /** Steps that turn any of its pages into one page that is as good, and may be much smaller. */
+    public List<Step> merge() {
+        return switch (steps.isEmpty() ? null : steps.getLast()) {
+            case Step.Aggregate aggregate -> List.of(aggregate.fromStates());
+            case Step.Sort _, Step.Limit _ -> List.of(steps.getLast());
+            case Step.GroupLimit limit -> List.of(steps.get(steps.size() - 2), limit);
+            case null, default -> List.of();
+        };
+    }
+
     /** The scan column by which the last step sorts first, if it sorts and that column reaches it unchanged. */
     Optional<SortKey> firstSortKey() {
         if (steps.isEmpty()

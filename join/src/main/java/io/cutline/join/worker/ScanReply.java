@@ -19,6 +19,13 @@ public sealed interface ScanReply {
     /** The request left out a fragment that the worker no longer has. */
     record Forgotten() implements ScanReply {}
 
+    /**
+     * A relay's answer.
+     *
+     * @param givenUp whether it could get no copy to serve some of what remains
+     */
+    record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
+
     record Rows(List<Batch> batches) {}
 
     /** @param cpuNanos the part of {@code busyNanos} that the request's first thread spent on a core */

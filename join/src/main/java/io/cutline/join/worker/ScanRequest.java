@@ -11,6 +11,12 @@ import java.util.UUID;
  * @param fragment left out once the worker has said that it keeps it
  * @param ordered whether to read in order of sequence number, which is slower but can stop anywhere
  * @param timeoutMillis after this long nobody is waiting
+ * @param pageShare how many times smaller than usual the page should be, since a relay gathers several
  */
 public record ScanRequest(
-        UUID scan, Optional<Packed> fragment, List<Cursor> cursors, boolean ordered, long timeoutMillis) {}
+        UUID scan,
+        Optional<Packed> fragment,
+        List<Cursor> cursors,
+        boolean ordered,
+        long timeoutMillis,
+        int pageShare) {}

@@ -25,7 +25,7 @@ public final class Worker implements AutoCloseable {
 
     private final SharedReaders sharedReaders;
     private final ShardStore store;
-    private final Fragments fragments;
+    private final Kept<HeldFragment> fragments;
     private final Cores cores;
     private final long pageBytes;
     private final AtomicInteger running = new AtomicInteger();
@@ -42,7 +42,9 @@ public final class Worker implements AutoCloseable {
         this.store = store;
         this.cores = new Cores(cores);
         this.pageBytes = pageBytes;
-        fragments = new Fragments(store, accounts, scheduler::nanoTime);
+        fragments = new Kept<>(
+                request -> new HeldFragment(request.fragment().orElseThrow(), accounts.get(), store),
+                scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
         scheduler.repeat(SWEEP_PAUSE, sharedReaders::dropAll);
     }
@@ -108,15 +110,15 @@ public final class Worker implements AutoCloseable {
     }
 
     private ScanReply.Page page(
-            ScanRequest request, boolean staysHere, Fragments.Entry entry, BooleanSupplier abandoned) {
+            ScanRequest request, boolean staysHere, Kept<HeldFragment>.Entry entry, BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
         try {
-            OpenFragment fragment = entry.open();
+            OpenFragment fragment = entry.held().open();
             try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                ScanReply.Page page =
-                        new ScanTask(request, fragment, cores, pageBytes, abandoned).run(readers, stopwatch, staysHere);
-                moreToCome = (!page.remaining().isEmpty() || entry.isLarge()) && !abandoned.getAsBoolean();
+                ScanReply.Page page = new ScanTask(request, fragment, cores, pageBytes / request.pageShare(), abandoned)
+                        .run(readers, stopwatch, staysHere);
+                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
                 return page;
             }
         } finally {

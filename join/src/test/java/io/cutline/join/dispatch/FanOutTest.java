@@ -55,7 +55,10 @@ class FanOutTest {
     }
 
     private static void scanThroughFaults(long seed) {
-        SimulatedScans scans = new SimulatedScans(seed);
+        scanThroughFaults(new SimulatedScans(seed), seed);
+    }
+
+    static void scanThroughFaults(SimulatedScans scans, long seed) {
         RandomGenerator random = scans.sim.random();
         scans.fickleness = random.nextDouble(0.4);
         scans.sim.network().loseMessages(random.nextDouble(0.1));

@@ -21,6 +21,7 @@ import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Packed;
 import io.cutline.join.worker.ScanReply;
 import io.cutline.join.worker.ScanRequest;
+import io.cutline.join.worker.Traffic;
 import io.cutline.join.worker.WorkerCalls;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -49,8 +51,7 @@ final class SimulatedScans {
     static final int SHARDS = 24;
     private static final int BATCHES = 2;
     private static final int ROWS_PER_BATCH = 3;
-    static final List<Long> ALL_ROWS =
-            LongStream.range(0, SHARDS * BATCHES * ROWS_PER_BATCH).boxed().toList();
+    static final List<Long> ALL_ROWS = allRows(SHARDS);
 
     /** A scan that has ended, with its rows in rising order, or its failure. */
     record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, long endNanos, Traffic traffic) {}
@@ -67,31 +68,68 @@ final class SimulatedScans {
 
     Duration serviceTime = Duration.ofMillis(2);
     private final IndexInfo index;
-    private final Dispatcher dispatcher;
+    private final Branching branching;
+    private final Map<String, Dispatcher> dispatchers = new HashMap<>();
+    private final Map<String, Memory> relayMemory = new HashMap<>();
+    private final Map<String, Dispatcher.LocalWorker> localWorkers = new HashMap<>();
+    private final long relayPageBytes;
     private int started;
 
     SimulatedScans(long seed) {
-        sim = new Simulation(seed);
-        List<GroupInfo> groups = new ArrayList<>();
-        for (int group = 0; group < SHARDS / 2; group++) {
-            List<String> members = members(group);
-            groups.add(new GroupInfo(new UUID(1, group), 2 * group, 2, members, members));
-        }
-        index = new IndexInfo(
-                "orders", new UUID(0, 0), 0, true, new IndexSettings(SHARDS, 2, 10), Mapping.EMPTY, groups);
-        WORKERS.forEach(this::startWorker);
-        SimNode coordinator = sim.start("coordinator");
-        dispatcher = new Dispatcher(coordinator, coordinator, new Catalog() {
-            @Override
-            public ClusterState state() {
-                return ClusterState.EMPTY;
-            }
+        this(seed, Branching.FLAT);
+    }
 
-            @Override
-            public CompletableFuture<ClusterState> sync() {
-                return CompletableFuture.completedFuture(state());
-            }
-        });
+    SimulatedScans(long seed, Branching branching) {
+        this(
+                seed,
+                branching,
+                WORKERS,
+                IntStream.range(0, SHARDS / 2)
+                        .mapToObj(group ->
+                                new GroupInfo(new UUID(1, group), 2 * group, 2, members(group), members(group)))
+                        .toList());
+    }
+
+    SimulatedScans(long seed, Branching branching, List<String> workers, List<GroupInfo> groups) {
+        sim = new Simulation(seed);
+        this.branching = branching;
+        relayPageBytes = seed % 2 == 0 ? 1 << 20 : 100;
+        int shards = groups.stream().mapToInt(GroupInfo::shardCount).sum();
+        index = new IndexInfo(
+                "orders", new UUID(0, 0), 0, true, new IndexSettings(shards, 2, 10), Mapping.EMPTY, groups);
+        workers.forEach(this::startWorker);
+        startDispatcher(sim.start("coordinator"));
+    }
+
+    static List<Long> allRows(int shards) {
+        return LongStream.range(0, (long) shards * BATCHES * ROWS_PER_BATCH)
+                .boxed()
+                .toList();
+    }
+
+    long heldByRelays() {
+        return relayMemory.values().stream().mapToLong(Memory::used).sum();
+    }
+
+    private Dispatcher startDispatcher(SimNode node) {
+        var known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
+        var dispatcher = new Dispatcher(
+                node,
+                node,
+                new Catalog() {
+                    @Override
+                    public ClusterState state() {
+                        return known;
+                    }
+
+                    @Override
+                    public CompletableFuture<ClusterState> sync() {
+                        return CompletableFuture.completedFuture(state());
+                    }
+                },
+                branching);
+        dispatchers.put(node.self(), dispatcher);
+        return dispatcher;
     }
 
     static List<String> members(int group) {
@@ -122,6 +160,13 @@ final class SimulatedScans {
         node.serve(WorkerCalls.BULK_SCAN, handler);
         node.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
+        Memory own = Memory.ofNode(Long.MAX_VALUE);
+        relayMemory.put(name, own);
+        localWorkers.put(name, request -> handler.handle(name, request));
+        Dispatcher dispatcher = startDispatcher(node);
+        if (!branching.equals(Branching.FLAT)) {
+            new Relay(dispatcher, localWorkers.get(name), node, own::part, relayPageBytes).serve();
+        }
     }
 
     private boolean fickle() {
@@ -169,9 +214,14 @@ final class SimulatedScans {
 
     /** Starts a scan at each interval, and runs until the last has begun. */
     void load(int count, Duration interval) {
+        load(count, interval, () -> "coordinator");
+    }
+
+    void load(int count, Duration interval, Supplier<String> coordinators) {
         for (int i = 0; i < count; i++) {
             started++;
-            node("coordinator").execute(this::scan);
+            SimNode coordinator = node(coordinators.get());
+            coordinator.execute(() -> scan(coordinator));
             sim.run(interval);
         }
     }
@@ -187,31 +237,32 @@ final class SimulatedScans {
         return ended;
     }
 
-    private void scan() {
-        List<Cursor> cursors = IntStream.range(0, SHARDS)
+    private void scan(SimNode coordinator) {
+        List<Cursor> cursors = IntStream.range(0, index.settings().shards())
                 .mapToObj(shard -> Cursor.start(shard, ROWS_PER_BATCH - 1))
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
+        var job = new Dispatcher.Job(id, index, cursors, fragment, 0, List.of());
+        Dispatcher.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
+            throw new AssertionError("the coordinator holds no shard");
+        });
         read(
-                dispatcher.open(
-                        new Dispatcher.Job(id, index, cursors, fragment, 0),
-                        _ -> {
-                            throw new AssertionError("the coordinator holds no shard");
-                        },
-                        memory),
+                coordinator,
+                dispatchers.get(coordinator.self()).open(job, local, memory),
                 new ArrayList<>(),
                 sim.nowNanos());
     }
 
-    private void read(FanOut fanOut, List<Long> rows, long startNanos) {
+    private void read(SimNode coordinator, FanOut fanOut, List<Long> rows, long startNanos) {
         fanOut.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
-                Batch batch = page.get().unpack(ScanReply.Rows.class).batches().getFirst();
-                Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
+                for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
+                    Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
+                }
                 // A reader that is slow lets pages pile up, and holds back new requests.
-                node("coordinator")
-                        .schedule(Duration.ofMillis(fickle() ? 30 : 0), () -> read(fanOut, rows, startNanos));
+                coordinator.schedule(
+                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, fanOut, rows, startNanos));
             } else {
                 fanOut.close();
                 results.add(new Result(
