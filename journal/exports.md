@@ -56,6 +56,19 @@ What limits the rate now is the connection's one thread, which spends about 250 
 or on the shares' nodes, would lift the first and not the second, and was not built. Nor was fetching the suppliers' names last: three in four are
 read for nothing, which was a tenth of the export's CPU.
 
+## Beside the writes
+
+On the reference set-up, beside 20,000 writes a second, **the target is missed.** Three runs of 6e57751, in million rows a second from the first row to the last:
+
+| client | 600,000 rows | 8,900,000 rows | the latter at 6be2ca6 |
+| --- | --- | --- | --- |
+| pgjdbc | 1.5 to 2.1 | 2.2, 1.9, 2.4 | 1.6, 1.8, 1.2 |
+| the same protocol, only counting rows | 1.7 to 2.6 | 3.2, 2.4, 3.7 | 1.7, 2.1, 1.2 |
+| HTTP | 1.2 to 1.9 | 2.3, 1.8, 2.5 | 1.8, 1.8, 1.1 |
+
+These runs were not profiled. They came too late to act on, and they reopen the case for encoding rows on several threads, at least for HTTP.
+[results/explosion.txt](../results/explosion.txt) has them all.
+
 ## Memory
 
 Replies can wait for a slow reader, so the coordinator is charged for them. At first a refusal failed the query. That was wrong, since

@@ -182,6 +182,22 @@ Each segment had a filter of its ids, of one word a key, with code of its own. A
 (1 in 30 against 1 in 29), and a test took 50 ns against 43 over a thousand filters, on a busy machine. That is a few milliseconds a second for the whole cluster, so it
 replaced the other (602fbfd). The other way round would not do: with 24 bits, one word passes 1 in 530, and four pass 1 in 4,400.
 
+### Where the targets stand
+
+On the reference set-up with 2 GB heaps, beside the writes, three alternating runs of each. In the third pair the host held the machine's CPUs back for 1,035
+and 726 s. The later commit has everyone's changes, not only these.
+
+| | 6be2ca6 | 6e57751 | target |
+| --- | --- | --- | --- |
+| the aggregate, median | 0.46, 0.57, 6.7 s | 0.41, 0.53, 1.7 s | 1 s: met, but not in the third run |
+| its first run | 4.6, 4.1, 7.3 s | 2.1, 2.8, 2.4 s | 2 s: **missed** |
+| the worse light p99 beside it | 192, 229, 970 ms | 133, 149, 884 ms | 150 ms: just met, but not in the third run |
+| the same beside six at once, which all finished | 323, 289, 831 ms | 200, 213, 409 ms | **over 150 ms** |
+| orders visited for each match | 1.04 | 1.04 | 2: met |
+| the export through pgjdbc, median time | 3.1, 2.8, 3.2 s | 0.78, 0.99, 0.72 s | 3 million rows a second: [**missed**](exports.md#beside-the-writes) |
+
+A node's peak memory rose from 3.0 to 3.3 GB. We did not find out which change did that.
+
 ## Tests
 
 `KeyExplosionTest` runs every kind of join, from either side, with string, 64-bit and composite keys, hot and repeated keys, both
