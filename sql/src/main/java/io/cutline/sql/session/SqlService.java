@@ -38,7 +38,8 @@ public final class SqlService implements Sessions {
         }
     }
 
-    private static final int WARM_UP_ROUNDS = 100;
+    /** A few rounds load the planner, and the rest get it compiled, for which a single core has no time while it starts. */
+    private static final int WARM_UP_ROUNDS = Runtime.getRuntime().availableProcessors() > 1 ? 100 : 3;
 
     /** Between them they reach most of the planner. */
     private static final List<String> WARM_UP_QUERIES = List.of(
