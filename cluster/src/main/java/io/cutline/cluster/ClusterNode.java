@@ -60,7 +60,7 @@ public final class ClusterNode implements AutoCloseable {
         NodeInfo self = new NodeInfo(
                 config.name(), config.transport(), config.http(), config.sql(), config.zone(), true, false);
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
-        transport = own(new NettyTransport(config.name(), config.bind()));
+        transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(System::nanoTime));
         RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));

@@ -1,9 +1,11 @@
 package io.cutline.cluster;
 
+import io.cutline.cluster.net.PeerTls;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How to start a node. Addresses are {@code host:port}.
@@ -14,6 +16,7 @@ import java.util.List;
  * @param zone what it may fail together with, such as a rack or a building, or empty
  * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
  * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ * @param tls without it the transport is in clear, and answers anyone
  */
 public record NodeConfig(
         String name,
@@ -24,7 +27,8 @@ public record NodeConfig(
         String sql,
         String zone,
         List<String> seeds,
-        Duration rebuildAfter) {
+        Duration rebuildAfter,
+        Optional<PeerTls> tls) {
     public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);
 
     public NodeConfig {

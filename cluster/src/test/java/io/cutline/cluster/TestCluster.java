@@ -115,8 +115,8 @@ final class TestCluster implements AutoCloseable {
 
     ClusterNode startAs(int node, String name, Path disk) throws IOException {
         InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node));
-        NodeConfig config =
-                new NodeConfig(name, disk, bind, "127.0.0.1:" + port(node), "", "", "", seeds, rebuildAfter);
+        NodeConfig config = new NodeConfig(
+                name, disk, bind, "127.0.0.1:" + port(node), "", "", "", seeds, rebuildAfter, Optional.empty());
         running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
         return node(node);
     }

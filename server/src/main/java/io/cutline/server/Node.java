@@ -10,6 +10,7 @@ import io.cutline.join.JoinSettings;
 import io.cutline.join.reuse.ReuseSettings;
 import io.cutline.join.reuse.ReusingEngine;
 import io.cutline.server.drill.DrillWhenLoaded;
+import io.cutline.server.http.Door;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Router;
@@ -23,6 +24,9 @@ import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
 import io.cutline.server.rest.SqlEndpoint;
+import io.cutline.server.rest.UserEndpoints;
+import io.cutline.server.security.Credentials;
+import io.cutline.server.security.Security;
 import io.cutline.sql.session.SqlService;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -39,6 +43,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,10 +97,12 @@ public final class Node implements AutoCloseable {
      *
      * @throws IOException with a message for the operator, if the folder or a port cannot be used
      */
-    public static Node start(NodeConfig config, InetSocketAddress http, InetSocketAddress sql) throws IOException {
+    public static Node start(
+            NodeConfig config, InetSocketAddress http, InetSocketAddress sql, Optional<Credentials> credentials)
+            throws IOException {
         Node node = new Node(config);
         try {
-            node.serve(http, sql);
+            node.serve(http, sql, credentials);
             return node;
         } catch (IOException e) {
             node.close();
@@ -123,7 +130,11 @@ public final class Node implements AutoCloseable {
         LOG.info("stopped");
     }
 
-    private void serve(InetSocketAddress http, InetSocketAddress sql) throws IOException {
+    private void serve(InetSocketAddress http, InetSocketAddress sql, Optional<Credentials> credentials)
+            throws IOException {
+        Optional<Security> security = credentials.isPresent()
+                ? Optional.of(credentials.get().forClients(cluster.catalog()))
+                : Optional.empty();
         cuts.start();
         WarmUp.run(cluster, config.seeds(), sessions);
         drills.start(cluster.shardStore(), config.data().resolve("drill"));
@@ -132,12 +143,12 @@ public final class Node implements AutoCloseable {
         measure(bodies);
         ports.listen(
                 sql,
-                new PgProtocol(sessions, new Budget(budgetBytes / 4), meters),
+                new PgProtocol(sessions, new Budget(budgetBytes / 4), meters, security),
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(
                 http,
-                new HttpProtocol(routes(), bodies, meters),
+                new HttpProtocol(routes(security), bodies, meters, door(http, security)),
                 Thread.ofPlatform().name("http-", 0).daemon().factory());
         LOG.info(
                 "{} listens: http {}, sql {}, transport {}",
@@ -145,13 +156,22 @@ public final class Node implements AutoCloseable {
                 config.http(),
                 config.sql(),
                 config.transport());
-        if (!http.getAddress().isLoopbackAddress()) {
-            LOG.warn("there are no passwords: anyone who can reach these ports can read and write everything");
-        }
     }
 
-    private Router routes() {
+    private Door door(InetSocketAddress http, Optional<Security> security) {
+        if (security.isPresent()) {
+            return new Door.Locked(security.get());
+        }
+        if (http.getAddress().isLoopbackAddress()) {
+            return new Door.Loopback(config.http().replaceFirst(":\\d+$", ""));
+        }
+        LOG.warn("there are no passwords: anyone who can reach these ports can read and write everything");
+        return new Door.Open();
+    }
+
+    private Router routes(Optional<Security> security) {
         Router router = new Router();
+        security.ifPresent(secured -> new UserEndpoints(secured.users(), cluster.admin()).addTo(router));
         new ClusterEndpoints(config.name(), cluster::clusterId, cluster.admin()).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
         new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);

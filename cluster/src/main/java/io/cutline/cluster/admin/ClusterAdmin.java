@@ -16,6 +16,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -88,6 +89,16 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> deleteIndex(String name) {
         return run(() -> change(new Command.DeleteIndex(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights) {
+        return run(() -> change(new Command.PutUser(name, verifier, rights)));
+    }
+
+    @Override
+    public CompletableFuture<Void> deleteUser(String name) {
+        return run(() -> change(new Command.DeleteUser(name)));
     }
 
     @Override

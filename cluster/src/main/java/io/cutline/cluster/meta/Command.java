@@ -5,7 +5,9 @@ import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +23,8 @@ public sealed interface Command {
     record SetVoters(GroupInfo group, long lastVersion) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            return new ClusterState(Math.max(state.version(), lastVersion), state.nodes(), state.indices(), group);
+            return new ClusterState(
+                    Math.max(state.version(), lastVersion), state.nodes(), state.indices(), group, state.users());
         }
     }
 
@@ -109,6 +112,31 @@ public sealed interface Command {
                         "the groups of index [", index, "] changed meanwhile: look again");
             }
             return state.withIndex(old.inNextEpoch()).withChanges(changes);
+        }
+    }
+
+    /** Makes a user, or changes what is given of one. */
+    record PutUser(String name, Optional<String> verifier, Optional<Rights> rights) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            Map<String, User> users = new TreeMap<>(state.users());
+            User old = users.get(name);
+            if (old == null && (verifier.isEmpty() || rights.isEmpty())) {
+                throw ErrorCode.BAD_REQUEST.error("user [", name, "] is new, and so needs a password and rights");
+            }
+            users.put(name, new User(verifier.orElseGet(() -> old.verifier()), rights.orElseGet(() -> old.rights())));
+            return state.withUsers(users);
+        }
+    }
+
+    record DeleteUser(String name) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            Map<String, User> users = new TreeMap<>(state.users());
+            if (users.remove(name) == null) {
+                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
+            }
+            return state.withUsers(users);
         }
     }
 

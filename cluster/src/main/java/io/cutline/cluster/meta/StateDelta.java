@@ -5,9 +5,11 @@ import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
  * What turns one state into another.
  *
  * @param indices those that are new, or differ in more than their groups
+ * @param users all of them, if any has changed
  */
 record StateDelta(
         long version,
@@ -23,7 +26,8 @@ record StateDelta(
         List<IndexInfo> indices,
         List<String> goneIndices,
         List<GroupChange> groups,
-        GroupInfo metadata) {
+        GroupInfo metadata,
+        Optional<Map<String, User>> users) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -41,7 +45,8 @@ record StateDelta(
                 indices,
                 gone(from.indices(), to.indices()),
                 groups,
-                to.metadata());
+                to.metadata(),
+                Optional.of(to.users()).filter(users -> !users.equals(from.users())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -70,6 +75,6 @@ record StateDelta(
                 groups.isEmpty() ? from.indices() : from.withChanges(groups).indices());
         goneIndices.forEach(newIndices::remove);
         indices.forEach(index -> newIndices.put(index.name(), index));
-        return new ClusterState(version, newNodes, newIndices, metadata);
+        return new ClusterState(version, newNodes, newIndices, metadata, users.orElse(from.users()));
     }
 }

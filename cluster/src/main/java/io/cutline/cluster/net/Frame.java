@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /** The header of a message on a connection. On the wire: a length, this header, then the request or reply, if any. */
 sealed interface Frame {
     /** Raised whenever any message between nodes changes shape. */
-    int WIRE_VERSION = 2;
+    int WIRE_VERSION = 3;
 
     int MAX_BYTES = 512 << 20;
 

@@ -38,6 +38,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private record Route(Optional<String> node, String address, Rpc.Lane lane) {}
 
     private final String self;
+    private final Optional<PeerTls> tls;
     private final Services services = new Services();
     private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -45,7 +46,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final AtomicLong lastCallId = new AtomicLong();
     private final Channel listener;
 
+    /** In clear, and for any caller. */
     public NettyTransport(String self, InetSocketAddress bind) throws IOException {
+        this(self, bind, Optional.empty());
+    }
+
+    public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls) throws IOException {
+        this.tls = tls;
         this.self = self;
         int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
         for (Rpc.Lane lane : Rpc.Lane.values()) {
@@ -65,6 +72,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        tls.ifPresent(peers -> peers.answerOn(channel));
                         new Inbound(self, services, threads).attachTo(channel);
                     }
                 })
@@ -156,7 +164,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
         Frame.Hello hello = new Frame.Hello(Frame.WIRE_VERSION, self, route.node(), route.lane());
         Outbound connection = new Outbound(
                 route.node().orElse(route.address()), threads.get(route.lane()).next(), hello);
-        connection.connect(address);
+        connection.connect(address, tls);
         return connection;
     }
 

@@ -20,6 +20,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -57,7 +58,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         calls = new OpenCalls(peer, thread);
     }
 
-    void connect(InetSocketAddress address) {
+    void connect(InetSocketAddress address, Optional<PeerTls> tls) {
         thread.execute(() -> {
             scheduleCheck();
             ChannelFuture connecting = new Bootstrap()
@@ -69,6 +70,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
                     .handler(new ChannelInitializer<>() {
                         @Override
                         protected void initChannel(Channel created) {
+                            tls.ifPresent(peers -> peers.callOn(created));
                             created.pipeline().addLast(Frame.splitter(Frame.MAX_BYTES), Outbound.this);
                         }
                     })

@@ -12,7 +12,7 @@ import org.apache.lucene.util.IOUtils;
 
 /** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
 public final class CheckedFile {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private CheckedFile() {}

@@ -1,8 +1,10 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,6 +19,11 @@ public interface Admin {
 
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
     CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields);
+
+    /** Makes a user, who needs both, or changes what is given. */
+    CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights);
+
+    CompletableFuture<Void> deleteUser(String name);
 
     /** Starts or stops moving every copy off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);

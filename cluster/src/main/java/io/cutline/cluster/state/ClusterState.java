@@ -13,17 +13,27 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * One version of the metadata. Each node holds a copy, which may lag. Both maps are by name, and in its order.
+ * One version of the metadata. Each node holds a copy, which may lag. The maps are by name, and in its order.
  *
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
  */
 public record ClusterState(
-        long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
+        long version,
+        Map<String, NodeInfo> nodes,
+        Map<String, IndexInfo> indices,
+        GroupInfo metadata,
+        Map<String, User> users) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
 
     public ClusterState {
         nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
         indices = Collections.unmodifiableMap(new TreeMap<>(indices));
+        users = Collections.unmodifiableMap(new TreeMap<>(users));
+    }
+
+    /** A state without users. */
+    public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
+        this(version, nodes, indices, metadata, Map.of());
     }
 
     /** A state that no group replicates. */
@@ -76,17 +86,21 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata);
+        return new ClusterState(newVersion, nodes, indices, metadata, users);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata);
+        return new ClusterState(version, newNodes, indices, metadata, users);
+    }
+
+    public ClusterState withUsers(Map<String, User> newUsers) {
+        return new ClusterState(version, nodes, indices, metadata, newUsers);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata);
+        return new ClusterState(version, nodes, changed, metadata, users);
     }
 
     public ClusterState withoutIndex(String name) {
@@ -97,7 +111,7 @@ public record ClusterState(
     public ClusterState withOnly(Predicate<String> names) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata);
+        return new ClusterState(version, nodes, changed, metadata, users);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -108,6 +122,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata));
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users);
     }
 }

@@ -32,7 +32,8 @@ public record Node(String name, long pid, String sql, String http, String data) 
     }
 
     public String jdbcUrl() {
-        return "jdbc:postgresql://" + sql + "/cutline?user=cutline";
+        return "jdbc:postgresql://" + sql + "/cutline?"
+                + Login.GIVEN.map(Login::jdbcParameters).orElse("user=cutline");
     }
 
     public Connection connect() throws SQLException {

@@ -19,10 +19,8 @@ import java.util.concurrent.locks.LockSupport;
  * {@link UncheckedIOException}; a write is never sent again.
  */
 public final class RestClient {
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(5))
-            .build();
+    private static final HttpClient HTTP = newClient();
+    private static final String SCHEME = Login.GIVEN.isPresent() ? "https://" : "http://";
 
     private final String address;
     private final Duration timeout;
@@ -35,6 +33,13 @@ public final class RestClient {
     private RestClient(String address, Duration timeout) {
         this.address = address;
         this.timeout = timeout;
+    }
+
+    private static HttpClient newClient() {
+        HttpClient.Builder client =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(5));
+        Login.GIVEN.map(Login::tls).ifPresent(client::sslContext);
+        return client.build();
     }
 
     /** An answer of any status. */
@@ -90,12 +95,12 @@ public final class RestClient {
     }
 
     private Response send(String method, String path, String contentType, String body) {
-        HttpRequest request = HttpRequest.newBuilder(URI.create("http://" + address + path))
+        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(SCHEME + address + path))
                 .header("Content-Type", contentType)
-                .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .build();
+                .method(method, HttpRequest.BodyPublishers.ofString(body));
+        Login.GIVEN.ifPresent(login -> request.header("Authorization", login.authorization()));
         // A request's own timeout ends with the headers, and a node may stall after those.
-        var pending = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        var pending = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
             return new Response(response.statusCode(), response.body());

@@ -39,7 +39,13 @@ final class ClusterCommand {
                             description = "Each node's heap, such as 2g. Default: up to 3g.")
                     String heap,
             @Option(names = "--rebuild-after", paramLabel = "TIME", description = "As for `cutline node`.")
-                    Duration rebuildAfter)
+                    Duration rebuildAfter,
+            @Option(
+                            names = "--security",
+                            paramLabel = "DIR",
+                            defaultValue = "${env:" + Login.FOLDER_VARIABLE + "}",
+                            description = "As for `cutline node`. It is remembered. Needs CUTLINE_PASSWORD.")
+                    Path security)
             throws IOException {
         List<Member> started = new ArrayList<>();
         Layout layout = folder.update(() -> {
@@ -53,7 +59,12 @@ final class ClusterCommand {
                     old.seeds(),
                     old.basePort(),
                     heap == null ? old.heap() : heap,
-                    rebuild);
+                    rebuild,
+                    security == null
+                            ? old.security()
+                            : security.toAbsolutePath().toString());
+            // Fails for want of a password now, and not after the nodes have started.
+            next.login();
             List<Member> stopped = next.nodes().stream()
                     .filter(node -> Processes.find(node).isEmpty())
                     .toList();
@@ -70,13 +81,13 @@ final class ClusterCommand {
             await(
                     layout.nodes(),
                     "join the cluster",
-                    node -> sees(node, layout.nodes().size()));
+                    node -> sees(layout.rest(node), layout.nodes().size()));
         } catch (IOException e) {
             Processes.stop(started);
             throw e;
         }
         // An index that has lost a shard stays red, and the cluster serves the others, so this wait may run out.
-        new RestClient(layout.nodes().getFirst().http())
+        layout.rest(layout.nodes().getFirst())
                 .call("GET", "/_cluster/health?wait_for_status=yellow&timeout=60s", PATIENCE);
         print(layout);
     }
@@ -89,7 +100,7 @@ final class ClusterCommand {
             return old.with(Processes.start(old, old.node(name)));
         });
         Member node = layout.node(name);
-        await(List.of(node), "listen", ClusterCommand::listens);
+        await(List.of(node), "listen", started -> layout.rest(started).poll("/").isPresent());
         System.out.println(line(node));
     }
 
@@ -103,7 +114,7 @@ final class ClusterCommand {
             return old.with(Processes.start(old.with(added), added));
         });
         Member node = layout.nodes().getLast();
-        await(List.of(node), "join the cluster", added -> sees(added, 1));
+        await(List.of(node), "join the cluster", added -> sees(layout.rest(added), 1));
         System.out.println(line(node));
     }
 
@@ -132,7 +143,8 @@ final class ClusterCommand {
                 nodes.stream().map(Member::transport).toList(),
                 basePort,
                 null,
-                TimeValue.format(NodeConfig.DEFAULT_REBUILD_AFTER));
+                TimeValue.format(NodeConfig.DEFAULT_REBUILD_AFTER),
+                null);
     }
 
     /** The file holds absolute paths, and the folder may have been moved or copied since. */
@@ -171,12 +183,8 @@ final class ClusterCommand {
         }
     }
 
-    private static boolean listens(Member node) {
-        return new RestClient(node.http()).poll("/").isPresent();
-    }
-
     /** Whether the node has joined, and hears from this many nodes. */
-    private static boolean sees(Member node, int count) {
+    private static boolean sees(RestClient node, int count) {
         return health(node)
                 .filter(health -> health.path("joined").asBoolean()
                         && health.path("discovered_cluster_manager").asBoolean())
@@ -184,15 +192,15 @@ final class ClusterCommand {
                 .isPresent();
     }
 
-    private static Optional<JsonNode> health(Member node) {
-        return new RestClient(node.http()).poll("/_cluster/health");
+    private static Optional<JsonNode> health(RestClient node) {
+        return node.poll("/_cluster/health");
     }
 
     private static void print(Layout layout) {
         layout.nodes().forEach(node -> System.out.println(line(node)));
         layout.nodes().stream()
                 .filter(node -> Processes.find(node).isPresent())
-                .flatMap(node -> health(node).stream())
+                .flatMap(node -> health(layout.rest(node)).stream())
                 .findFirst()
                 .ifPresent(health -> {
                     System.out.println("health: " + health.path("status").asText());

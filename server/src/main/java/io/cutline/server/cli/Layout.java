@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /**
@@ -14,9 +15,11 @@ import java.util.function.IntFunction;
  * @param seeds the founders' transport addresses
  * @param basePort null for the default ports
  * @param heap null to size it from the machine
+ * @param security the folder that all its nodes are secured with, or null
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-record Layout(List<Member> nodes, List<String> seeds, Integer basePort, String heap, String rebuildAfter) {
+record Layout(
+        List<Member> nodes, List<String> seeds, Integer basePort, String heap, String rebuildAfter, String security) {
     static final int DEFAULT_SQL_PORT = 5440;
     static final int DEFAULT_HTTP_PORT = 9240;
     private static final int DEFAULT_TRANSPORT_PORT = 9440;
@@ -49,6 +52,14 @@ record Layout(List<Member> nodes, List<String> seeds, Integer basePort, String h
         return nodes.stream().map(Member::transport).toList();
     }
 
+    Optional<Login> login() {
+        return Optional.ofNullable(security).map(folder -> Login.trusting(Path.of(folder)));
+    }
+
+    RestClient rest(Member node) {
+        return new RestClient(node.http(), login());
+    }
+
     Member node(String name) {
         return nodes.stream()
                 .filter(node -> node.name().equals(name))
@@ -62,6 +73,6 @@ record Layout(List<Member> nodes, List<String> seeds, Integer basePort, String h
         Map<String, Member> byName = new LinkedHashMap<>();
         nodes.forEach(node -> byName.put(node.name(), node));
         byName.put(member.name(), member);
-        return new Layout(List.copyOf(byName.values()), seeds, basePort, heap, rebuildAfter);
+        return new Layout(List.copyOf(byName.values()), seeds, basePort, heap, rebuildAfter, security);
     }
 }

@@ -1,7 +1,9 @@
 package io.cutline.server.cli;
 
+import io.cutline.core.CutlineException;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
+import java.io.ObjectInputFilter;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,7 +13,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "cutline",
         description = "Exact SQL joins across sharded, continuously refreshing document indices.",
-        subcommands = {ClusterCommand.class, NodeCommand.class, AdminCommand.class},
+        subcommands = {ClusterCommand.class, NodeCommand.class, SecurityCommand.class, AdminCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  bench    Runs the benchmark.",
@@ -30,6 +32,8 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
+        // Nothing here uses Java's serialization, and no library shall either.
+        ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
         CommandLine line = new CommandLine(new Main())
                 .registerConverter(Duration.class, text -> TimeValue.parse("the value", text))
                 .setExecutionExceptionHandler(Main::report);
@@ -38,7 +42,9 @@ public final class Main {
 
     /** An operator's mistake gets one plain line. Anything else is a bug, and keeps its stack trace. */
     private static int report(Exception failure, CommandLine line, CommandLine.ParseResult parsed) throws Exception {
-        if (failure instanceof IOException || failure instanceof IllegalArgumentException) {
+        if (failure instanceof IOException
+                || failure instanceof IllegalArgumentException
+                || failure instanceof CutlineException) {
             boolean bareFileName = failure instanceof java.nio.file.FileSystemException;
             line.getErr().println("cutline: " + (bareFileName ? failure.toString() : failure.getMessage()));
             return 1;

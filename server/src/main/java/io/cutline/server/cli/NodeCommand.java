@@ -2,6 +2,7 @@ package io.cutline.server.cli;
 
 import io.cutline.cluster.NodeConfig;
 import io.cutline.server.Node;
+import io.cutline.server.security.Credentials;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -67,12 +68,21 @@ final class NodeCommand implements Callable<Integer> {
             description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: 60s.")
     Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
 
-    @Option(names = "--insecure", description = "Lets anyone who can reach the ports read and write everything.")
+    @Option(
+            names = "--security",
+            paramLabel = "DIR",
+            description = "This host's folder from `cutline security`: TLS and passwords. Default: CUTLINE_SECURITY.")
+    Optional<Path> security = Login.folder();
+
+    @Option(
+            names = "--insecure",
+            description = "Allows a node off loopback with no --security. Anyone who reaches it can then do anything.")
     boolean insecure;
 
     @Override
     public Integer call() throws IOException {
         InetAddress address = InetAddress.getByName(bind.or(() -> advertise).orElse("127.0.0.1"));
+        Optional<Credentials> credentials = credentials(address);
         String host = advertise.isPresent() ? advertise.get() : ownHost(address);
         int port = transportPort.orElseGet(() -> portInSeeds(host));
         NodeConfig config = new NodeConfig(
@@ -84,11 +94,24 @@ final class NodeCommand implements Callable<Integer> {
                 host + ":" + sqlPort,
                 zone,
                 seeds,
-                rebuildAfter);
-        Node node =
-                Node.start(config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort));
+                rebuildAfter,
+                credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
+        Node node = Node.start(
+                config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort), credentials);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeInTime(node), "shutdown"));
         throw new IOException(node.refused().join());
+    }
+
+    private Optional<Credentials> credentials(InetAddress bound) throws IOException {
+        if (security.isPresent()) {
+            return Optional.of(Credentials.read(security.get()));
+        }
+        if (!bound.isLoopbackAddress() && !insecure) {
+            throw new IllegalArgumentException(
+                    "anyone who can reach " + bound.getHostAddress()
+                            + " could read and write everything. Run `cutline security` and give --security DIR, or accept that with --insecure");
+        }
+        return Optional.empty();
     }
 
     /** A founder must call itself what the seeds call it. */

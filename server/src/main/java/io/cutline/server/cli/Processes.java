@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -42,6 +43,8 @@ final class Processes {
                         ProcessBuilder.Redirect.appendTo(Path.of(node.log()).toFile()));
         Map<String, String> environment = builder.environment();
         environment.put("CUTLINE_NO_BUILD", "1");
+        environment.put(Login.FOLDER_VARIABLE, Objects.requireNonNullElse(layout.security(), ""));
+        environment.remove("CUTLINE_PASSWORD");
         if (layout.heap() != null) {
             environment.put("CUTLINE_HEAP", layout.heap());
         }

@@ -7,17 +7,31 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
 
 /** The commands' calls to a node. */
-record RestClient(String address) {
+record RestClient(String address, Optional<Login> login) {
+    /** With the login that the environment gives, if any. */
+    RestClient(String address) {
+        this(address, Login.folder().map(Login::trusting));
+    }
+
     /** The JSON of the reply, whatever its status. */
     JsonNode call(String method, String path, Duration timeout) throws IOException {
-        var connection = (HttpURLConnection)
-                URI.create("http://" + address + path).toURL().openConnection(java.net.Proxy.NO_PROXY);
+        var connection = (HttpURLConnection) URI.create((login.isPresent() ? "https://" : "http://") + address + path)
+                .toURL()
+                .openConnection(java.net.Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secured) {
+            secured.setSSLSocketFactory(login.orElseThrow().tls().getSocketFactory());
+            secured.setRequestProperty("Authorization", login.orElseThrow().authorization());
+        }
         try {
             connection.setRequestMethod(method);
             connection.setConnectTimeout((int) timeout.toMillis());
             connection.setReadTimeout((int) timeout.toMillis());
+            if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+                throw new IllegalArgumentException(address + " refused CUTLINE_PASSWORD for user " + Login.user());
+            }
             return Json.MAPPER.readTree(
                     connection.getResponseCode() < 400 ? connection.getInputStream() : connection.getErrorStream());
         } catch (IOException e) {

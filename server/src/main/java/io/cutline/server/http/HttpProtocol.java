@@ -17,6 +17,8 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,10 +27,12 @@ public final class HttpProtocol implements Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
 
     private final Router router;
+    private final Door door;
     private final Budget budget;
     private final MeterRegistry meters;
 
-    public HttpProtocol(Router router, Budget budget, MeterRegistry meters) {
+    public HttpProtocol(Router router, Budget budget, MeterRegistry meters, Door door) {
+        this.door = door;
         this.router = router;
         this.budget = budget;
         this.meters = meters;
@@ -36,16 +40,21 @@ public final class HttpProtocol implements Protocol {
 
     @Override
     public List<ChannelHandler> codecs() {
-        return List.of(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10)));
+        ChannelHandler http = new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10));
+        return Stream.concat(door.encryption().stream(), Stream.of(http)).toList();
     }
 
     @Override
     public void serve(Client client) {
+        Future<?> loginDeadline = client.awaitLogin();
+        if (!client.isEncrypted()) {
+            loginDeadline.cancel(false);
+        }
         boolean open = true;
         while (open) {
             HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
             try (Body body = new Body(client, head)) {
-                open = exchange(client, head, body) && body.isSkippable();
+                open = exchange(client, head, body, loginDeadline) && body.isSkippable();
             } finally {
                 ReferenceCountUtil.release(head);
             }
@@ -53,7 +62,7 @@ public final class HttpProtocol implements Protocol {
     }
 
     /** Answers one request, and says whether the connection can take another. */
-    private boolean exchange(Client client, HttpRequest head, Body body) {
+    private boolean exchange(Client client, HttpRequest head, Body body, Future<?> loginDeadline) {
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head);
         String routeName = "none";
@@ -61,9 +70,12 @@ public final class HttpProtocol implements Protocol {
         try (Budget.Share memory = budget.newShare()) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
+            SameOrigin.require(head);
+            Caller caller = door.admit(head.headers());
+            loginDeadline.cancel(false);
             Router.Route route = router.find(head.method().name(), target.segments());
             routeName = route.method() + " " + route.pattern();
-            Caller caller = Caller.UNRESTRICTED;
+
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
             Request request = new Request(params, body.readWhole(memory), memory, client, caller);

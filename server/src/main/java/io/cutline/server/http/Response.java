@@ -99,6 +99,9 @@ final class Response extends OutputStream {
     private HttpResponse head(int status, String contentType, boolean keepAlive) {
         HttpResponse made = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status));
         made.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        if (made.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+            made.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"cutline\", charset=\"UTF-8\"");
+        }
         HttpUtil.setKeepAlive(made, keepAlive && speaksHttp11());
         return made;
     }

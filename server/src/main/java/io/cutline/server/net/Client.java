@@ -7,9 +7,11 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +28,7 @@ public final class Client {
     private static final Object LEAVE = new Object();
     private static final int INBOX_BYTES = 256 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
+    private static final int LOGIN_SECONDS = 60;
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
 
     private final SocketChannel channel;
@@ -73,6 +76,17 @@ public final class Client {
         lastWrite = outlet.send(message);
     }
 
+    public boolean isEncrypted() {
+        return channel.pipeline().get(SslHandler.class) != null;
+    }
+
+    /** Drops the connection in a while, so that strangers cannot keep the port's places, unless this is cancelled. */
+    public Future<?> awaitLogin() {
+        Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LOGIN_SECONDS, TimeUnit.SECONDS);
+        channel.closeFuture().addListener(_ -> deadline.cancel(false));
+        return deadline;
+    }
+
     public ByteBuf newBuffer() {
         return channel.alloc().buffer(4096);
     }
@@ -109,7 +123,9 @@ public final class Client {
         inbox.clear();
         if (channel.isActive()) {
             channel.config().setAutoRead(true);
-            channel.shutdownOutput();
+            SslHandler tls = channel.pipeline().get(SslHandler.class);
+            (tls == null ? channel.newSucceededFuture() : tls.closeOutbound())
+                    .addListener(_ -> channel.shutdownOutput());
             channel.eventLoop().schedule(() -> channel.close(), 2, TimeUnit.SECONDS);
         }
     }

@@ -31,6 +31,10 @@ final class Message {
         return slice;
     }
 
+    ByteBuffer rest() {
+        return bytes(body.remaining());
+    }
+
     /** Up to the next zero byte. */
     String string() {
         int end = body.position();

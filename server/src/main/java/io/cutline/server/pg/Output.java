@@ -59,6 +59,15 @@ final class Output {
         end();
     }
 
+    /** A step of a login, which the client waits for. */
+    void authentication(int step, String data) {
+        begin('R');
+        bytes.int32(step);
+        bytes.text(data);
+        end();
+        flush();
+    }
+
     void authenticated(CancelKey key) {
         begin('R');
         bytes.int32(0);

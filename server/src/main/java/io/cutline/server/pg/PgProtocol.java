@@ -2,42 +2,56 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.Protocol;
+import io.cutline.server.security.Security;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.ChannelHandler;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads what a new connection asks for: a session, or the cancelling of another connection's query. */
 public final class PgProtocol implements Protocol {
     private static final int VERSION_3_0 = 3 << 16;
     private static final int CANCEL_REQUEST = 1234 << 16 | 5678;
-    private static final int SSL_REQUEST = 1234 << 16 | 5679;
-    private static final int GSS_REQUEST = 1234 << 16 | 5680;
+    static final int SSL_REQUEST = 1234 << 16 | 5679;
+    static final int GSS_REQUEST = 1234 << 16 | 5680;
     private static final int MAX_GREETING_BYTES = 10_000;
 
     private final Sessions sessions;
     private final Budget budget;
+    private final Optional<Security> security;
     private final Map<CancelKey, Conversation> conversations = new ConcurrentHashMap<>();
     private final AtomicInteger lastProcess = new AtomicInteger();
     private final SecureRandom secrets = new SecureRandom();
 
-    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters) {
+    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security) {
+        this.security = security;
         this.sessions = sessions;
         this.budget = budget;
         meters.gaugeMapSize("cutline.sql.connections", List.of(), conversations);
     }
 
     @Override
+    public List<ChannelHandler> codecs() {
+        return security.stream()
+                .<ChannelHandler>map(secured -> new StartTls(secured.tls()))
+                .toList();
+    }
+
+    @Override
     public void serve(Client client) {
+        Future<?> loginDeadline = client.awaitLogin();
         Output out = new Output(client);
         try (Input in = new Input(client, budget.newShare())) {
             Message greeting = in.message(MAX_GREETING_BYTES);
@@ -51,7 +65,10 @@ public final class PgProtocol implements Protocol {
                 CancelKey key = new CancelKey(greeting.int32(), greeting.int32());
                 Optional.ofNullable(conversations.get(key)).ifPresent(Conversation::cancel);
             } else {
-                converse(client, in, out, settings(code, greeting, out));
+                Map<String, String> settings = settings(code, greeting, out);
+                Caller caller = logIn(client, in, out, settings.getOrDefault("user", ""));
+                loginDeadline.cancel(false);
+                converse(client, in, out, settings, caller);
             }
         } catch (CutlineException e) {
             out.error("FATAL", e, "");
@@ -77,9 +94,19 @@ public final class PgProtocol implements Protocol {
         return settings;
     }
 
-    private void converse(Client client, Input in, Output out, Map<String, String> settings) {
+    private Caller logIn(Client client, Input in, Output out, String user) {
+        if (security.isEmpty()) {
+            return Caller.UNRESTRICTED;
+        }
+        if (!client.isEncrypted()) {
+            throw ErrorCode.ENCRYPTION_REQUIRED.error("this cluster requires TLS: connect with sslmode=verify-full");
+        }
+        return new Scram(security.get(), in, out).logIn(user);
+    }
+
+    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
         CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
-        try (Session session = sessions.open(settings)) {
+        try (Session session = sessions.open(settings, caller)) {
             Conversation conversation = new Conversation(session, in, out);
             conversations.put(key, conversation);
             client.whenGone(conversation::cancel);

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +31,7 @@ class PgProtocolTest {
 
     @BeforeEach
     void listen() throws IOException {
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry());
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

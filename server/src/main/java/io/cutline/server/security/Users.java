@@ -1,0 +1,113 @@
+package io.cutline.server.security;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.User;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Rights;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+
+/** Who may log in to this node: the first user, and those in the metadata. Thread-safe. */
+public final class Users {
+    private static final int MAX_REMEMBERED = 10_000;
+
+    /** A name that is yet to be proved. An unknown one gets a decoy, so that a stranger cannot tell which exist. */
+    public record Claim(Verifier verifier, Caller caller) {
+        public CutlineException refusal() {
+            return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
+        }
+    }
+
+    private final FirstUser first;
+    private final Catalog catalog;
+    private final HashFunction fingerprints = Hashing.hmacSha256(new SecureRandom().generateSeed(32));
+
+    /** Fingerprints of a verifier together with the password that matched it, under a key that is only in memory. */
+    private final Cache<HashCode, Boolean> matched =
+            CacheBuilder.newBuilder().maximumSize(MAX_REMEMBERED).build();
+
+    /** However many guess at once, they get one core. */
+    private final Semaphore hashing = new Semaphore(1, true);
+
+    public Users(FirstUser first, Catalog catalog) {
+        this.first = first;
+        this.catalog = catalog;
+    }
+
+    public static void checkName(String name) {
+        if (!name.matches("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}")) {
+            throw ErrorCode.BAD_REQUEST.error("a user's name is 1 to 63 letters, digits and signs out of . _ @ -");
+        }
+    }
+
+    public boolean isFirst(String name) {
+        return name.equals(first.name());
+    }
+
+    /** By name. */
+    public SortedMap<String, User> all() {
+        SortedMap<String, User> all = new TreeMap<>(catalog.sync().join().users());
+        all.put(first.name(), find(first.name()).orElseThrow());
+        return all;
+    }
+
+    /** The caller has the user's rights of the moment, and none once the user is deleted or has another password. */
+    public Claim claim(String name) {
+        if (!isFirst(name) && catalog.state().version() == 0) {
+            throw ErrorCode.UNAVAILABLE.error("this node has not joined its cluster yet, so it knows no users");
+        }
+        return find(name)
+                .map(user -> new Claim(Verifier.parse(user.verifier()), new Caller(name, () -> rightsNow(name, user))))
+                .orElseGet(() -> new Claim(
+                        Verifier.parse(first.verifier()).decoyFor(name), new Caller(name, () -> Rights.NONE)));
+    }
+
+    /** For a protocol that sends the password with every request. Only the first time costs a slow hash. */
+    public Caller logIn(String name, String password) {
+        Claim claim = claim(name);
+        HashCode fingerprint = fingerprints
+                .newHasher()
+                .putBytes(claim.verifier().storedKey())
+                .putUnencodedChars(password)
+                .hash();
+        if (matched.getIfPresent(fingerprint) == null) {
+            if (!matchesSlowly(claim.verifier(), password)) {
+                throw claim.refusal();
+            }
+            matched.put(fingerprint, true);
+        }
+        return claim.caller();
+    }
+
+    private boolean matchesSlowly(Verifier verifier, String password) {
+        hashing.acquireUninterruptibly();
+        try {
+            return verifier.matches(password);
+        } finally {
+            hashing.release();
+        }
+    }
+
+    private Rights rightsNow(String name, User atLogin) {
+        return find(name)
+                .filter(now -> now.verifier().equals(atLogin.verifier()))
+                .map(User::rights)
+                .orElse(Rights.NONE);
+    }
+
+    private Optional<User> find(String name) {
+        return isFirst(name)
+                ? Optional.of(new User(first.verifier(), Rights.ALL))
+                : Optional.ofNullable(catalog.state().users().get(name));
+    }
+}
