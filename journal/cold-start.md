@@ -25,8 +25,8 @@ A node that reaches 300,000 documents before it has run 200 scans starts a [`Dri
 8,000 joins of eleven common forms over 25,000 made-up rows, through two engines with a store of their own. It ends after 30 s,
 or when real scans come. A throwaway cluster would have been less code, but would listen on ports that nobody gave the node.
 
-The forms are the ordinary ones (top rows, grouped sums, outer, anti and three-way joins), so the benchmark's are among them. What
-the drill does for queries unlike these was not measured.
+The forms are ordinary ones (top rows, grouped sums, outer, anti and three-way joins), but **eight of the eleven mirror the benchmark's
+queries**, so the figures below are the drill's best case. It changes no plan and no answer. What it does for queries unlike these was not measured.
 
 Off and on, alternately, at f872331, with the JVM told that it had 24 cores, as on the reference set-up. The runs with the drill
 also had that commit's limit on native memory. p99 in ms:
