@@ -61,6 +61,11 @@ public final class Memory implements AutoCloseable {
         return charge(bytes - used, bytes > assuredBytes).isEmpty();
     }
 
+    /** As {@link #set}, but false in place of an error. */
+    synchronized boolean tryKeep(long bytes) {
+        return charge(bytes - used, false).isEmpty();
+    }
+
     /** Gives the limit that refused, if one did. */
     private synchronized Optional<Limit> charge(long bytes, boolean soft) {
         if (closed || bytes == 0) {

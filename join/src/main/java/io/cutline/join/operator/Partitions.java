@@ -4,6 +4,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.join.spill.Run;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.spill.SpillFile;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,7 +19,7 @@ final class Partitions implements AutoCloseable {
     private final List<Integer> keys;
     private final int level;
     private final Memory memory;
-    private final Gathering waiting;
+    private final List<Batch> waiting = new ArrayList<>();
     private final Spill spill;
     private final SpillFile file;
     private final List<Run> runs;
@@ -29,14 +30,15 @@ final class Partitions implements AutoCloseable {
         this.level = level;
         spill = context.spill().orElseThrow();
         memory = context.memory().part();
-        waiting = new Gathering(memory);
         file = spill.newFile();
         runs = Stream.generate(file::newRun).limit(COUNT).toList();
     }
 
     void add(Batch rows) {
-        waiting.accept(rows);
-        if (memory.used() > COUNT * spill.blockBytes() / 2) {
+        waiting.add(rows);
+        // Spilling is the way out of a shortage, so rows that there is no room to keep are written, and never refused.
+        long bytes = memory.used() + rows.sizeInBytes() + 8L * rows.rows();
+        if (bytes > COUNT * spill.blockBytes() / 2 || !memory.tryKeep(bytes)) {
             write();
         }
     }
@@ -48,10 +50,10 @@ final class Partitions implements AutoCloseable {
     }
 
     private void write() {
-        if (waiting.rows() == 0) {
+        if (waiting.isEmpty()) {
             return;
         }
-        Batch rows = waiting.drain(Batches.types(waiting.batches().getFirst()));
+        Batch rows = Batches.drain(Batches.types(waiting.getFirst()), waiting);
         long[] hashes = KeyIndex.hash(Batches.columns(rows, keys));
         int[] counts = new int[COUNT];
         for (long hash : hashes) {
