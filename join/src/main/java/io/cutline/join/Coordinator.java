@@ -20,6 +20,7 @@ record Coordinator(
         JoinSettings settings,
         Dispatcher dispatcher,
         Worker worker,
+        Excerpts excerpts,
         Admission admission,
         ExecutorService threads,
         Supplier<Memory> accounts,

@@ -58,6 +58,7 @@ public final class JoinService implements Engine, AutoCloseable {
                 settings,
                 new Dispatcher(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
+                new Excerpts(),
                 admission,
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("query-", 0).daemon().factory()),

@@ -1,6 +1,5 @@
 package io.cutline.join;
 
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
@@ -82,20 +81,17 @@ final class Scans implements Planner.Counts {
         return Planner.plan(plan, new Binding(query.params(), nowMicros, subresults), this, alwaysFilter);
     }
 
-    /** Counts on this node's own copies, which takes no round trip. Only a node that has none asks another. */
+    /** Counts on this node's own copies, which takes no round trip. A node that has none uses its excerpts, or asks. */
     @Override
     public Estimate estimate(String name, ScanSpec spec) {
         IndexInfo index = query.indices().get(name);
         Fragment.Target target = new Fragment.Target(index);
         IntStream local = index.groups().stream()
                 .filter(group -> group.members().contains(coordinator.self()))
-                .flatMapToInt(Scans::shardsOf);
+                .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
         Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
         if (sample.shards() == 0) {
-            Fragment fragment = new Fragment(Fragment.Goal.SAMPLE, target, spec, List.of(), Map.of(), List.of());
-            Gathering rows = new Gathering(memory);
-            drain(open(index, cursors(index, sampledShards(index).limit(SAMPLED_SHARDS)), fragment, memory), rows);
-            sample = rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
+            sample = coordinator.excerpts().sample(target, spec, new SampledShard(index));
         }
         double scale = (double) index.settings().shards() / sample.shards();
         // Finding nothing in the sample shows only that there is little in the rest.
@@ -107,13 +103,11 @@ final class Scans implements Planner.Counts {
 
     @Override
     public Vector someValues(String name, Column column, int most) {
-        IndexInfo index = query.indices().get(name);
         var spec = new ScanSpec(List.of(column), Expr.TRUE, List.of(), List.of(0));
-        List<Step> first = List.of(new Step.Limit(0, most));
-        var fragment = new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, List.of(), Map.of(), first);
         try (Memory held = memory.part()) {
             Gathering rows = new Gathering(held);
-            drain(open(index, cursors(index, sampledShards(index).limit(1)), fragment, held), rows);
+            new SampledShard(query.indices().get(name))
+                    .run(Fragment.Goal.ROWS, spec, List.of(new Step.Limit(0, most)), rows);
             return rows.drain(List.of(column.type())).column(0);
         }
     }
@@ -236,13 +230,39 @@ final class Scans implements Planner.Counts {
         return true;
     }
 
-    /** Each node has a group of its own to ask, or one group's copies would hear of every query in the cluster. */
-    private IntStream sampledShards(IndexInfo index) {
-        return shardsOf(index.groupOf(index.shardOf(coordinator.self())));
-    }
+    /** Each node has a shard of its own to ask, or one shard's copies would hear of every query in the cluster. */
+    private final class SampledShard implements Excerpts.Source {
+        private final IndexInfo index;
+        private final List<Cursor> cursor;
 
-    private static IntStream shardsOf(GroupInfo group) {
-        return IntStream.range(group.firstShard(), group.firstShard() + group.shardCount());
+        SampledShard(IndexInfo index) {
+            this.index = index;
+            cursor = cursors(index, IntStream.of(index.shardOf(coordinator.self())));
+        }
+
+        @Override
+        public long seqNo() {
+            return cursor.getFirst().cutSeqNo();
+        }
+
+        @Override
+        public Sample sample(ScanSpec spec) {
+            Gathering rows = new Gathering(memory);
+            run(Fragment.Goal.SAMPLE, spec, List.of(), rows);
+            return rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
+        }
+
+        @Override
+        public void scan(ScanSpec spec, Sink rows) {
+            run(Fragment.Goal.ROWS, spec, List.of(), rows);
+        }
+
+        void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, Sink rows) {
+            var fragment = new Fragment(goal, new Fragment.Target(index), spec, List.of(), Map.of(), steps);
+            try (Memory held = memory.part()) {
+                drain(open(index, cursor, fragment, held), rows);
+            }
+        }
     }
 
     private static IntStream allShards(IndexInfo index) {

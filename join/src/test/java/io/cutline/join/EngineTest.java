@@ -15,14 +15,18 @@ import io.cutline.core.expr.Expr;
 import io.cutline.join.plan.Plan;
 import io.cutline.join.spill.Spill;
 import io.cutline.join.worker.ScanReply;
+import io.cutline.join.worker.ScanRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -91,6 +95,27 @@ class EngineTest {
             assertThat(String.join("\n", cluster.engine(node).explain(cluster.query(fewOrders, cluster.cut()))))
                     .contains("Keys: suppliers.supplier in orders.supplier of stage 1");
         }
+    }
+
+    @Test
+    void aNodeWithNoCopyEstimatesCommonValuesWithoutAskingAndFollowsTheWrites() throws IOException {
+        start(TestCluster.SETTINGS);
+        AtomicInteger requests = new AtomicInteger();
+        cluster.network.watchRequests((_, request) -> requests.addAndGet(request instanceof ScanRequest ? 1 : 0));
+        ToDoubleFunction<Plan> estimate = plan -> cluster.engine("n3").estimateRows(cluster.query(plan, cluster.cut()));
+        assertThat(estimate.applyAsDouble(scan("orders", 1))).isLessThan(100);
+        assertThat(estimate.applyAsDouble(scan("orders", ORDERS))).isGreaterThan(0.7 * ORDERS);
+        requests.set(0);
+        for (int below : List.of(3_000, 12_000, 29_000)) {
+            assertThat(estimate.applyAsDouble(scan("orders", below))).isBetween(0.7 * below, 1.3 * below);
+        }
+        assertThat(requests).hasValue(0);
+
+        assertThat(estimate.applyAsDouble(scan("orders", 20))).isLessThan(100);
+        assertThat(requests).hasPositiveValue();
+
+        cluster.load("orders", Collections.nCopies(ORDERS, List.of("s", ORDERS)));
+        assertThat(estimate.applyAsDouble(scan("orders", 12_000))).isLessThan(100);
     }
 
     @Test

@@ -181,7 +181,7 @@ final class TestCluster implements AutoCloseable {
         return new Cut(1, numbers);
     }
 
-    Engine engine(String node) {
+    JoinService engine(String node) {
         return nodes.get(node).engine();
     }
 
