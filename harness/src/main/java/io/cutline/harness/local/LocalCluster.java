@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -40,6 +41,7 @@ public final class LocalCluster implements AutoCloseable {
     public static final class Builder {
         private final int nodes;
         private final List<String> jvmOptions = new ArrayList<>();
+        private Map<String, String> environment = Map.of();
         private Optional<Path> dir = Optional.empty();
         private OptionalInt basePort = OptionalInt.empty();
         private Optional<String> heap = Optional.empty();
@@ -84,6 +86,12 @@ public final class LocalCluster implements AutoCloseable {
         /** A system property for every node. */
         public Builder property(String name, String value) {
             jvmOptions.add("-D" + name + "=" + value);
+            return this;
+        }
+
+        /** More variables for the launcher. */
+        public Builder environment(Map<String, String> variables) {
+            this.environment = variables;
             return this;
         }
 
@@ -272,6 +280,7 @@ public final class LocalCluster implements AutoCloseable {
     private void launch(List<String> command) {
         options.cores.ifPresent(cores -> Processes.pin(command, cores));
         var builder = new ProcessBuilder(command);
+        builder.environment().putAll(options.environment);
         if (!options.jvmOptions.isEmpty()) {
             builder.environment()
                     .merge("JAVA_TOOL_OPTIONS", String.join(" ", options.jvmOptions), (a, b) -> a + " " + b);

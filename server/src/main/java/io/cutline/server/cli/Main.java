@@ -3,7 +3,6 @@ package io.cutline.server.cli;
 import io.cutline.core.CutlineException;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
-import java.io.ObjectInputFilter;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,8 +31,7 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] args) {
-        // Nothing here uses Java's serialization, and no library shall either.
-        ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter("!*"));
+
         CommandLine line = new CommandLine(new Main())
                 .registerConverter(Duration.class, text -> TimeValue.parse("the value", text))
                 .setExecutionExceptionHandler(Main::report);

@@ -1,0 +1,113 @@
+package io.cutline.acceptance.clients;
+
+import io.cutline.harness.client.Login;
+import io.cutline.harness.client.RestClient.Response;
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/** Two nodes, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+final class SecuredCluster implements AutoCloseable {
+    static final String SECRET = "eyes-only";
+
+    final Path folder = Files.createTempDirectory("cutline-security");
+    final Login admin = login("admin");
+    final Map<String, String> environment =
+            Map.of("CUTLINE_SECURITY", folder.resolve("localhost").toString(), "CUTLINE_PASSWORD", admin.password());
+    final LocalCluster nodes;
+    private final HttpClient http;
+
+    /** Gives tests one between them. */
+    static final class Shared implements ParameterResolver {
+        @Override
+        public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+            return parameter.getParameter().getType() == SecuredCluster.class;
+        }
+
+        @Override
+        public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+            return context.getRoot().getStore(ExtensionContext.Namespace.GLOBAL).computeIfAbsent(SecuredCluster.class);
+        }
+    }
+
+    SecuredCluster() throws IOException {
+        cutline(environment, "security", "--dir=" + folder, "localhost").require();
+        http = HttpClient.newBuilder().sslContext(admin.tls()).build();
+        nodes = LocalCluster.ofNodes(2).heap("512m").environment(environment).start();
+        for (String index : List.of("sales", "payroll")) {
+            send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
+                    .require();
+            send(admin, "PUT /" + index + "/_doc/1?refresh=wait_for", "{'" + index + "_note': '" + SECRET + "'}")
+                    .require();
+        }
+    }
+
+    static Program cutline(Map<String, String> environment, String... arguments) throws IOException {
+        Stream<String> launcher = Stream.of(Program.HOME.resolve("bin/cutline").toString());
+        return Program.run(
+                environment, Stream.concat(launcher, Arrays.stream(arguments)).toArray(String[]::new));
+    }
+
+    /** The admin's password passes through the environment, where only ASCII is safe in every locale. */
+    Login login(String user) {
+        return new Login(
+                folder.resolve("ca.pem"), user, (user.equals("admin") ? "pass:word of " : "pass:wörd of ") + user);
+    }
+
+    /** Makes the user through the node that clients here do not use, so that it has to spread. */
+    Login user(String name, String rights) {
+        Login login = login(name);
+        send(
+                        nodes.node(1).http(),
+                        admin,
+                        "PUT /_security/user/" + name,
+                        "{'password': '%s', 'rights': {%s}}".formatted(login.password(), rights))
+                .require();
+        return login;
+    }
+
+    Connection connect(Login login) throws SQLException {
+        return connect(nodes.node(0).sql(), login.jdbcParameters());
+    }
+
+    static Connection connect(String address, String parameters) throws SQLException {
+        return DriverManager.getConnection("jdbc:postgresql://" + address + "/cutline?" + parameters);
+    }
+
+    Response send(Login login, String request, String body) {
+        return send(nodes.node(0).http(), login, request, body);
+    }
+
+    /** The request is a method and a path, and the body is JSON with single quotes. */
+    Response send(String address, Login login, String request, String body) {
+        String[] parts = request.split(" ", 2);
+        HttpRequest made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
+                .header("Authorization", login.authorization())
+                .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        HttpResponse<String> response =
+                http.sendAsync(made, HttpResponse.BodyHandlers.ofString()).join();
+        return new Response(response.statusCode(), response.body());
+    }
+
+    @Override
+    public void close() throws IOException {
+        nodes.close();
+        org.apache.lucene.util.IOUtils.rm(folder);
+    }
+}
