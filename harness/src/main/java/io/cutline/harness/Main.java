@@ -3,9 +3,11 @@ package io.cutline.harness;
 import io.cutline.harness.bench.BenchCommand;
 import io.cutline.harness.check.CheckCommand;
 import io.cutline.harness.demo.DemoCommand;
+import io.cutline.harness.files.LoadCommand;
 import io.cutline.harness.workload.Share;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class})
+        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class, LoadCommand.class})
 public final class Main {
     private static final int FAILED = 4;
 
@@ -52,7 +54,8 @@ public final class Main {
         if (cause instanceof IllegalStateException
                 || cause instanceof IOException
                 || cause instanceof UncheckedIOException) {
-            System.err.println("cutline: " + cause.getMessage());
+            boolean bareFileName = cause instanceof FileSystemException;
+            System.err.println("cutline: " + (bareFileName ? cause.toString() : cause.getMessage()));
             return FAILED;
         }
         throw thrown;

@@ -6,6 +6,7 @@ import io.cutline.harness.client.RestClient;
 import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
 import io.cutline.harness.load.Loader;
+import io.cutline.harness.load.ProgressBar;
 import io.cutline.harness.load.Schedule;
 import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;

@@ -39,23 +39,26 @@ public final class BulkClient {
     }
 
     public Reply send(List<Write> writes) {
-        String body = Write.ndjson(writes);
+        return send(Write.ndjson(writes), writes.size());
+    }
+
+    /** @param writes how many actions the NDJSON holds */
+    public Reply send(String body, int writes) {
         int client = turn.getAndIncrement() & Integer.MAX_VALUE;
         for (int attempt = 1; ; attempt++) {
             int node = router.choose(client);
             try {
                 return new Reply(
                         node,
-                        outcomes(router.node(node).rest().withTimeout(timeout).bulk(body), writes.size()));
+                        outcomes(router.node(node).rest().withTimeout(timeout).bulk(body), writes));
             } catch (UncheckedIOException e) {
                 router.suspect(node);
                 // Only a bulk that never left may go to another node.
                 if (!(e.getCause() instanceof ConnectException)) {
-                    return new Reply(node, Collections.nCopies(writes.size(), new Outcome.Unknown(e.getMessage())));
+                    return new Reply(node, Collections.nCopies(writes, new Outcome.Unknown(e.getMessage())));
                 }
                 if (attempt == router.nodes().size()) {
-                    return new Reply(
-                            node, Collections.nCopies(writes.size(), new Outcome.Refused(0, "no node listens")));
+                    return new Reply(node, Collections.nCopies(writes, new Outcome.Refused(0, "no node listens")));
                 }
             }
         }

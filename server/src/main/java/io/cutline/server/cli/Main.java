@@ -15,6 +15,7 @@ import picocli.CommandLine.Option;
         subcommands = {ClusterCommand.class, NodeCommand.class, SecurityCommand.class, AdminCommand.class},
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
+            "  load     Loads an NDJSON or CSV file into an index.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
             "  build    Builds now, and not at the next command.",

@@ -1,10 +1,10 @@
-package io.cutline.harness.demo;
+package io.cutline.harness.load;
 
 import java.io.Console;
 import java.util.Optional;
 
 /** Redraws one line on a terminal. Elsewhere it prints a line at each quarter. Thread-safe. */
-final class ProgressBar {
+public final class ProgressBar {
     private static final int WIDTH = 40;
 
     private final long total;
@@ -12,12 +12,12 @@ final class ProgressBar {
             Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     private int drawn;
 
-    ProgressBar(long total) {
+    public ProgressBar(long total) {
         this.total = total;
     }
 
-    synchronized void show(long done) {
-        int filled = (int) (done * WIDTH / total);
+    public synchronized void show(long done) {
+        int filled = (int) (done * WIDTH / Math.max(1, total));
         int step = terminal ? 1 : WIDTH / 4;
         if (filled / step <= drawn / step) {
             return;

@@ -1,0 +1,136 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.cutline.harness.client.Json;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code bin/cutline load}, as a user runs it. */
+@ExtendWith(SharedCluster.class)
+class LoadTest {
+    private final LocalCluster cluster;
+
+    @TempDir
+    Path dir;
+
+    LoadTest(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    @Test
+    void csvGetsAMappingAndItsBadLinesAreNamed() throws IOException {
+        Path file = Files.writeString(dir.resolve("towns.csv"), """
+                \uFEFFn,zip,area,founded,port,note
+                1,01067,1,2024-02-29 10:00:00.25,t,"two
+                lines, ""quoted""\"
+
+                2,80331,2.5,2020-01-01,false,""
+                3,too few
+                4,20095,,,,é
+                5,20095,,2023-02-30,,
+                """);
+        Files.write(file, new byte[] {'6', ',', ',', ',', ',', ',', (byte) 0xE9}, StandardOpenOption.APPEND);
+
+        Program run = load("towns", file, cluster.node(0).http());
+
+        assertThat(run.output())
+                .contains(
+                        "line 6: 2 cells",
+                        "line 8: ",
+                        "line 9: not UTF-8",
+                        "3 rows loaded, 0 there already, 3 rejected");
+        assertThat(run.exitCode()).isEqualTo(1);
+        assertThat(rows("SELECT * FROM towns ORDER BY n")).isEqualTo(Json.parse("""
+                [[1, "01067", 1.0, "2024-02-29T10:00:00.250Z", true, "two\\nlines, \\"quoted\\""],
+                 [2, "80331", 2.5, "2020-01-01T00:00:00Z", false, ""], [4, "20095", null, null, null, "é"]]"""));
+        assertThat(load("towns", file, cluster.node(1).http()).output()).contains("0 rows loaded, 3 there already");
+    }
+
+    @Test
+    void jsonKeepsWhatItCannotMapAndReplacesNothing() throws IOException {
+        String first = "{\"k\": \"a/b c\", \"tags\": [1], \"at\": {\"x\": 1}, \"odd\": 1}";
+        Path file = Files.write(
+                dir.resolve("things.ndjson"),
+                List.of(first, "{broken", "{\"k\": \"b\", \"odd\": \"x\"}", "{\"k\": \"a/b c\"}", "{}", "[]", first));
+
+        Program run = load("things", file, cluster.node(0).http(), "--id", "k");
+
+        assertThat(run.output())
+                .contains("no columns: tags, odd", "line 2: not JSON", "line 4: another document", "line 5: no string")
+                .contains("line 6: not a JSON object", "2 rows loaded, 1 there already, 4 rejected");
+        assertThat(rows("SELECT _id, * FROM things ORDER BY 1"))
+                .isEqualTo(Json.parse("[[\"a/b c\", \"a/b c\", 1], [\"b\", \"b\", null]]"));
+        assertThat(cluster.rest(0).get("/things/_doc/a%2Fb%20c").body()).contains(first);
+    }
+
+    @Test
+    void aRowIsLoadedOnceWhateverBecomesOfTheAnswers() throws IOException {
+        Path file = Files.write(
+                dir.resolve("numbers.json"),
+                IntStream.range(0, 12_000)
+                        .mapToObj(n -> "{\"n\": " + n / 2 + "}")
+                        .toList());
+        HttpServer proxy = unreliableProxy();
+        try {
+            assertThat(load("numbers", file, "127.0.0.1:" + proxy.getAddress().getPort())
+                            .require())
+                    .contains("12,000 of 12,000", "12,000 rows loaded, 0 there already, 0 rejected");
+        } finally {
+            proxy.stop(0);
+        }
+        assertThat(rows("SELECT count(*), count(DISTINCT n) FROM numbers")).hasToString("[[12000,6000]]");
+    }
+
+    /** Applies the first bulk and hangs up, applies the second and says 503, and refuses the third. */
+    private HttpServer unreliableProxy() throws IOException {
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        var bulks = new AtomicInteger();
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                String path = exchange.getRequestURI().toString();
+                String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
+                int bulk = path.equals("/_bulk") ? bulks.incrementAndGet() : 0;
+                RestClient.Response answer = bulk == 3
+                        ? new RestClient.Response(429, "{}")
+                        : cluster.rest(0).send(exchange.getRequestMethod(), path, body);
+                if (bulk != 1) {
+                    exchange.sendResponseHeaders(bulk == 2 ? 503 : answer.status(), 0);
+                    exchange.getResponseBody().write(answer.body().getBytes(StandardCharsets.UTF_8));
+                }
+            }
+        });
+        proxy.start();
+        return proxy;
+    }
+
+    private JsonNode rows(String query) {
+        return cluster.rest(0)
+                .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                .require()
+                .get("rows");
+    }
+
+    private static Program load(String index, Path file, String http, String... options) throws IOException {
+        Stream<String> command = Stream.of(
+                Program.HOME.resolve("bin/cutline").toString(), "load", index, file.toString(), "--http", http);
+        return Program.run(Map.of(), Stream.concat(command, Stream.of(options)).toArray(String[]::new));
+    }
+}
