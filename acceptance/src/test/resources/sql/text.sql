@@ -20,7 +20,12 @@ SELECT id FROM makers WHERE name LIKE ?{text %me}
 SELECT id FROM makers WHERE code IN ('m1', '', 'M0', 'm3') AND code <> 'm3'
 SELECT m.id FROM makers m WHERE m._id IN ('1', '3', '03', 'x')
 error SELECT id FROM makers WHERE id LIKE '1'
-unsupported SELECT id FROM makers WHERE name ~ 'A.*'
+SELECT id, name ~ '^A.*e$', name ~* '^a', name !~ '\d{3}%', name !~* 'ZO|[[:digit:]]', name ~ '^.$', name ~ code, name !~~ 'a%' FROM makers
+SELECT id FROM makers WHERE about OPERATOR(pg_catalog.~) '(?:wire|nuts)$' AND name OPERATOR(pg_catalog.~~) '%c%'
+SELECT E'a\nb' ~ 'a.b', E'a\nb' ~ '^b', E'a\n' ~ 'a$', 'a.b' ~ 'a\.b', 'a\b' ~ 'a\\b', 'é' ~ '\w', '' ~ ''
+unsupported SELECT id FROM makers WHERE about ~ '\bwire'
+unsupported SELECT id FROM makers WHERE about ~ '(e)\1'
+unsupported SELECT id FROM makers WHERE name ~* 'ZOË'
 unsupported SELECT id FROM makers WHERE name SIMILAR TO 'A%'
 unsupported SELECT substring(name FROM '1') FROM makers
 

@@ -68,7 +68,7 @@ final class CutBoard implements Cuts {
             return Optional.of(inUse().getFirst());
         }
         return newestCovering(wanted.indices())
-                .filter(_ -> withLostWrites(wanted).isEmpty())
+                .filter(_ -> withLostWrites(wanted.indices()).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
                 .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
@@ -122,8 +122,8 @@ final class CutBoard implements Cuts {
     }
 
     /** Not even an old cut of such an index can be read, as its numbers may by now name other writes. */
-    private Optional<IndexInfo> withLostWrites(Wanted wanted) {
-        return wanted.indices().stream()
+    private Optional<IndexInfo> withLostWrites(List<IndexInfo> indices) {
+        return indices.stream()
                 .filter(index -> lostEpochs.getOrDefault(index.uuid(), -1) == index.epoch())
                 .findFirst();
     }
@@ -136,7 +136,7 @@ final class CutBoard implements Cuts {
         waiters.clear();
         for (Waiter waiter : waiting) {
             Optional<DatedCut> found = find(waiter);
-            Optional<IndexInfo> damaged = withLostWrites(waiter.wanted());
+            Optional<IndexInfo> damaged = withLostWrites(waiter.wanted().indices());
             if (found.isPresent()) {
                 Lease lease = new Lease(found.get());
                 if (!waiter.lease().complete(lease)) {
@@ -167,14 +167,31 @@ final class CutBoard implements Cuts {
                 .map(newest -> "the newest cut, %d, is %d ms old, and %s"
                         .formatted(newest.cut().id(), newest.ageAt(now).toMillis(), shortfall(newest, wanted)))
                 .orElse("no cut covers the query's indices");
+        return ErrorCode.CUT_UNAVAILABLE.error(
+                problem, silence(wanted.indices(), now).map(why -> "; " + why).orElse(""));
+    }
+
+    @Override
+    public synchronized Standing standingOf(IndexInfo index) {
+        long now = scheduler.nanoTime();
+        List<IndexInfo> only = List.of(index);
+        return new Standing(
+                newestCovering(only)
+                        .map(newest ->
+                                new Age(newest.cut().id(), newest.ageAt(now).toMillis())),
+                withLostWrites(only).map(lost -> lossIn(lost).getMessage()).or(() -> silence(only, now)));
+    }
+
+    private Optional<String> silence(List<IndexInfo> indices, long now) {
         List<String> atFault = new ArrayList<>();
-        for (IndexInfo index : wanted.indices()) {
+        for (IndexInfo index : indices) {
             index.groups().stream()
                     .filter(group -> isAtFault(group, now))
                     .forEach(group -> atFault.add(shardNames(index, group)));
         }
-        return ErrorCode.CUT_UNAVAILABLE.error(
-                problem, atFault.isEmpty() ? "" : "; no leader vouches for shards " + String.join(", ", atFault));
+        return atFault.isEmpty()
+                ? Optional.empty()
+                : Optional.of("no leader vouches for shards " + String.join(", ", atFault));
     }
 
     private static CutlineException lossIn(IndexInfo index) {

@@ -154,6 +154,11 @@ public final class CutService implements Cuts {
         return board.acquire(wanted);
     }
 
+    @Override
+    public Standing standingOf(IndexInfo index) {
+        return board.standingOf(index);
+    }
+
     /**
      * True when queries see every write to these indices that has been acknowledged, or false after a few seconds if
      * cuts have stopped. It waits for one cut more than this node needs, by when the other nodes have had the first.

@@ -3,6 +3,7 @@ package io.cutline.cut;
 import io.cutline.cluster.state.IndexInfo;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Where a query gets its cut. */
@@ -15,6 +16,21 @@ public interface Cuts {
      * @param latest whether it must hold every write acknowledged before now
      */
     record Wanted(List<IndexInfo> indices, long leastId, boolean latest, Duration maxStaleness) {}
+
+    /**
+     * How one index's cuts stand on this node.
+     *
+     * @param newest empty if no cut on offer covers the index
+     * @param trouble what is known to hold its cuts back
+     */
+    record Standing(Optional<Age> newest, Optional<String> trouble) {
+        public static final Standing UNKNOWN = new Standing(Optional.empty(), Optional.empty());
+    }
+
+    record Age(long cutId, long millis) {}
+
+    /** Never waits. */
+    Standing standingOf(IndexInfo index);
 
     /**
      * The newest cut that will do, at once if there is one. Otherwise it waits, and fails with CUT_UNAVAILABLE and the shards

@@ -61,6 +61,11 @@ class CutServiceTest {
         assertThatThrownBy(() -> acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(2)))
                 .hasMessageContaining("cutline.max_staleness")
                 .hasMessageEndingWith("shards b[0]");
+        assertThat(world.cuts("n1").standingOf(world.state.requireIndex("a")).trouble())
+                .isEmpty();
+        Cuts.Standing stale = world.cuts("n1").standingOf(world.state.requireIndex("b"));
+        assertThat(stale.newest().orElseThrow().millis()).isGreaterThan(30_000);
+        assertThat(stale.trouble()).contains("no leader vouches for shards b[0]");
     }
 
     @Test

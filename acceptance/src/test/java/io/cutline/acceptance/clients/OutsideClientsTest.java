@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that Maven cannot install. A test is skipped without its client, except in CI, where it fails. */
 @ExtendWith(SharedCluster.class)
@@ -55,6 +57,62 @@ class OutsideClientsTest {
                         "country|count|min\nDE|2500|2024-01-01 00:00:00.25\nFR|2500|2024-01-01 00:00:00.25\n(2 rows)\n",
                         "LINE 1: SELECT nme FROM parts\n               ^\nHINT:",
                         "COMMIT\n");
+    }
+
+    @Test
+    void psqlDescribesIndices() throws IOException {
+        needs(Program.isInstalled("psql"), "psql");
+        String output = Program.run(
+                        environment, "psql", "-XA", "-c", "\\dt", "-c", "\\d parts", "-c", "\\dn", "-c", "\\l")
+                .require();
+        assertThat(output)
+                .doesNotContain("ERROR")
+                .containsSubsequence(
+                        "public|makers|table|cutline\n",
+                        "public|parts|table|cutline\n",
+                        "Table \"public.parts\"\nColumn|Type|Collation|Nullable|Default\nn|integer|||\nname|text|||\n",
+                        "added|timestamp without time zone|||\nactive|boolean|||\n",
+                        "Name|Owner\npublic|cutline\n(1 row)",
+                        "cutline|cutline|UTF8|C|C|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"simple", "extended", "prepared"})
+    void pgbench(String protocol) throws IOException {
+        needs(
+                Program.isInstalled("pgbench")
+                        && Program.run(environment, "pgbench", "--version").exitCode() == 0,
+                "pgbench");
+        String script =
+                Program.HOME.resolve("acceptance/src/test/pgbench/join.sql").toString();
+        assertThat(Program.run(
+                                environment,
+                                "pgbench",
+                                "--no-vacuum",
+                                "--random-seed=1",
+                                "-c4",
+                                "-t20",
+                                "-M",
+                                protocol,
+                                "-f",
+                                script)
+                        .require())
+                .contains("actually processed: 80/80");
+    }
+
+    /** Debian's packages serve the system's Python, which need not be the first on the path. */
+    @Test
+    void psycopg() throws IOException {
+        String python = "/usr/bin/python3";
+        needs(
+                Program.isInstalled(python)
+                        && Program.run(environment, python, "-c", "import psycopg")
+                                        .exitCode()
+                                == 0,
+                "psycopg");
+        String script =
+                Program.HOME.resolve("acceptance/src/test/python/client.py").toString();
+        assertThat(Program.run(environment, python, script).require()).endsWith("ok\n");
     }
 
     @Test

@@ -32,6 +32,11 @@ class SqlCasesTest {
     }
 
     @Test
+    void dashboardsAndTheCatalog(Twins twins) throws SQLException {
+        run("tables", List.of("dashboards", "catalog"), Layout.ORDINARY, twins);
+    }
+
+    @Test
     void joinsPastTheDefaultCapOnTerms(Twins twins) throws SQLException {
         run("large-tables", List.of("large"), Layout.ORDINARY, twins);
     }

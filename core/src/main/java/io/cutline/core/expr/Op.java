@@ -74,6 +74,9 @@ public enum Op {
     /** The text, then a pattern whose escape character is the backslash. */
     LIKE,
     ILIKE,
+    /** The {@code ~} and {@code ~*} operators. */
+    REGEX,
+    IREGEX,
     /** A pattern and its escape character. Gives the same pattern escaped with backslashes. */
     LIKE_ESCAPE,
     /** The {@code ||} operator. */
@@ -107,6 +110,8 @@ public enum Op {
     // Times.
     /** When the transaction began. {@link Exprs#bind} replaces it, so that every node sees one value. */
     NOW,
+    /** A timestamp and its digits after the second: what a cast to {@code timestamp(p)} adds. */
+    FIT_TIMESTAMP,
     DATE_TRUNC,
     /** The field's name, then the value. It is {@code date_part} when its type is double. */
     EXTRACT,

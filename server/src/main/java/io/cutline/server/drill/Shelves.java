@@ -146,6 +146,11 @@ final class Shelves implements Catalog, Cuts, AutoCloseable {
     }
 
     @Override
+    public Standing standingOf(IndexInfo index) {
+        return Standing.UNKNOWN;
+    }
+
+    @Override
     public CompletableFuture<CutLease> acquire(Wanted wanted) {
         return CompletableFuture.completedFuture(new Lease(cut, 0));
     }

@@ -11,6 +11,7 @@ import io.cutline.core.expr.typing.Typing;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.algebra.Node;
 import io.cutline.sql.algebra.Workspace;
+import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import java.util.ArrayList;
@@ -31,17 +32,19 @@ public final class Binder {
     private final Workspace workspace = new Workspace();
     private final Map<String, IndexInfo> indices = new LinkedHashMap<>();
     private final List<String> settings = new ArrayList<>();
+    private final CatalogBinder catalog;
     private int steps;
 
-    private Binder(ClusterState state, List<Type> parameters) {
+    private Binder(ClusterState state, BaseTables tables, List<Type> parameters) {
+        this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
         this.typing = new Typing(parameters);
         this.parameterCount = parameters.size();
     }
 
     /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
-    public static Bound bind(Query query, List<Type> parameters, ClusterState state) {
-        Binder binder = new Binder(state, parameters);
+    public static Bound bind(Query query, List<Type> parameters, ClusterState state, BaseTables tables) {
+        Binder binder = new Binder(state, tables, parameters);
         Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
         Node rows = binder.finish(output);
         List<Column> columns = IntStream.range(0, output.names().size())
@@ -53,7 +56,8 @@ public final class Binder {
                 columns,
                 binder.typing.parameterTypes(),
                 List.copyOf(binder.settings),
-                List.copyOf(binder.indices.values()));
+                List.copyOf(binder.indices.values()),
+                binder.catalog.isRead());
     }
 
     Typing typing() {
@@ -67,6 +71,18 @@ public final class Binder {
     /** Computes a query's columns, each into a new variable. One whose type is still open becomes text. */
     Node finish(Output output) {
         return workspace.project(output.rows(), Lists.map(output.values(), typing::resolved));
+    }
+
+    CatalogBinder catalog() {
+        return catalog;
+    }
+
+    boolean hasIndex(String name) {
+        return state.indices().containsKey(name);
+    }
+
+    boolean readsAnyIndex() {
+        return !indices.isEmpty();
     }
 
     IndexInfo index(String name, int at) {

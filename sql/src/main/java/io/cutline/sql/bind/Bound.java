@@ -13,6 +13,12 @@ import java.util.List;
  * now()}, and then the value of each of {@code settings}.
  *
  * @param indices every index that the query names, as it was when bound
+ * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
  */
 public record Bound(
-        Node rows, List<Column> columns, List<Type> parameterTypes, List<String> settings, List<IndexInfo> indices) {}
+        Node rows,
+        List<Column> columns,
+        List<Type> parameterTypes,
+        List<String> settings,
+        List<IndexInfo> indices,
+        boolean readsCatalog) {}

@@ -31,6 +31,7 @@ final class CallBinder {
         }
         List<Expr> args = Lists.map(call.args(), terms);
         Expr value = aboutServer(call.name(), args)
+                .or(() -> binder.catalog().function(call.name(), args, call.at()))
                 .orElseGet(() -> typing.function(call.name().equals("position") ? "strpos" : call.name(), args));
         if (call.distinct() || call.filter() != null) {
             throw ErrorCode.WRONG_OBJECT_TYPE.error(

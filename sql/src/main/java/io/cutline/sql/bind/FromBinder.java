@@ -79,13 +79,13 @@ final class FromBinder {
 
     private Source table(Query.Table table) {
         String name = String.join(".", Scope.withoutSchema(table.name()));
-        if (name.startsWith("pg_catalog.") || name.startsWith("information_schema.")) {
-            throw SqlException.unsupported("the system catalog " + name, table.at());
-        }
         Optional<Output> with = table.name().size() == 1 ? outer.withQuery(name) : Optional.empty();
-        if (with.isPresent()) {
-            Source rows = derived(with.get());
-            return new Source(rows.rows(), Names.table(name, rows.names().fields()));
+        Optional<Output> query = with.or(() -> binder.catalog().table(table));
+        if (query.isPresent()) {
+            Source rows = derived(query.get());
+            return new Source(
+                    rows.rows(),
+                    Names.table(table.name().getLast(), rows.names().fields()));
         }
         List<Mapping.Field> mapped = binder.index(name, table.at()).mapping().fields();
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);

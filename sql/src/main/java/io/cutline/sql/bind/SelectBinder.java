@@ -48,7 +48,7 @@ final class SelectBinder {
         Grouping grouping = new Grouping(workspace, from.names());
         Scope scope = outer.nest(from.names(), grouping);
         TermBinder terms = new TermBinder(binder, scope);
-        select.items().forEach(item -> addItem(item, scope, terms));
+        select.items().forEach(item -> addItem(item, select, scope, terms));
         Expr where = new TermBinder(binder, outer.nest(from.names(), "WHERE")).condition(select.where(), "WHERE");
         Expr having = terms.condition(select.having(), "HAVING");
         List<SortKey> orderBy = orderBy(query, terms);
@@ -82,11 +82,13 @@ final class SelectBinder {
         return sorted(unnester.node(), List.of(), orderBy, query);
     }
 
-    private void addItem(Query.Item item, Scope scope, TermBinder terms) {
+    private void addItem(Query.Item item, Query.Select select, Scope scope, TermBinder terms) {
         if (item.term() instanceof Term.Star star) {
             scope.expand(star).forEach(field -> addColumn(field.name(), field.value(), star.at()));
         } else {
-            Expr value = terms.bind(item.term());
+            Expr value = item.term() instanceof Term.RowNumber number
+                    ? new RowNumbers(binder, outer).bind(number, select, scope.names())
+                    : terms.shown(item.term());
             addColumn(
                     item.alias() != null ? item.alias() : terms.label(item.term()),
                     value,

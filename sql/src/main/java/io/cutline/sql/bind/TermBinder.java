@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -45,6 +46,14 @@ final class TermBinder {
         });
     }
 
+    /** A term as a client sees it: an object's name, where expressions have its oid. */
+    Expr shown(Term term) {
+        Expr value = bind(term);
+        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
+                ? binder.catalog().nameOf(cast, value)
+                : value;
+    }
+
     /** TRUE for an absent one. */
     Expr condition(Term term, String construct) {
         return term == null ? Expr.TRUE : Binder.at(term.at(), () -> typing.condition(bind(term), construct));
@@ -67,6 +76,7 @@ final class TermBinder {
             case Term.Call call -> Optional.of(call.name());
             case Term.Cast cast -> ownName(cast.operand());
             case Term.Case choice -> ownName(choice.otherwise());
+            case Term.RowNumber _ -> Optional.of("row_number");
             case Term.Exists _ -> Optional.of("exists");
             case Term.Scalar scalar ->
                 Optional.of(subquery(scalar.query()).names().getFirst());
@@ -101,15 +111,36 @@ final class TermBinder {
             case Term.Like like ->
                 typing.like(expr(like.value()), expr(like.pattern()), exprOrNull(like.escape()), like.ignoreCase());
             case Term.Case choice -> choice(choice);
-            case Term.Cast cast -> typing.cast(expr(cast.operand()), cast.type(), cast.modifiers());
+            case Term.Cast cast -> cast(cast);
             case Term.Call call ->
                 new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
             case Term.Scalar scalar -> scalar(scalar);
             case Term.Exists exists ->
                 standIn(new Subquery.Exists(subquery(exists.query()).rows()));
             case Term.Quantified quantified -> quantified(quantified);
+            case Term.Unsupported missing -> unsupported(missing);
+            case Term.RowNumber _ -> throw SqlException.unsupported("the window function row_number", term.at());
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
         });
+    }
+
+    private Expr cast(Term.Cast cast) {
+        if (CatalogBinder.namesObjects(cast.type())) {
+            return binder.catalog().oidOf(cast, expr(cast.operand()));
+        }
+        boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
+        return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
+    }
+
+    /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */
+    private Expr unsupported(Term.Unsupported term) {
+        CutlineException refusal = ErrorCode.UNSUPPORTED.error(term.message());
+        if (!binder.catalog().isRead()) {
+            throw refusal;
+        }
+        // One may be an aggregate, which changes how many rows there are.
+        term.operands().forEach(this::bind);
+        return Exprs.raising(refusal, Type.UNKNOWN);
     }
 
     private Expr exprOrNull(Term term) {

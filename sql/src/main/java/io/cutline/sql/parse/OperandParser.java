@@ -50,16 +50,23 @@ final class OperandParser {
         if (!tokens.sees("(")) {
             throw tokens.unexpected("an expression");
         } else if (tokens.seesSubquery()) {
-            return new Term.Scalar(subquery.get(), at);
+            return tokens.orUnsupported(() -> new Term.Scalar(subquery.get(), at));
         }
         List<Term> items = terms.termsInParentheses();
-        tokens.refuse("a composite value", ".");
+        int dot = tokens.at();
+        if (tokens.accept(".")) {
+            tokens.take();
+            return new Term.Unsupported("a composite value is not supported", items, dot);
+        }
         return items.size() == 1 ? items.getFirst() : new Term.Row(items, at);
     }
 
     private Term worded(int at) {
-        tokens.refuse("an array", "array");
-        if (tokens.accept("null")) {
+        tokens.refuse("an array", "array", "[");
+        if (tokens.accept("array")) {
+            var _ = subquery.get();
+            return Term.Unsupported.array(List.of(), at);
+        } else if (tokens.accept("null")) {
             return new Term.Null(at);
         } else if (tokens.sees("true") || tokens.sees("false")) {
             return new Term.Truth(tokens.take().is("true"), at);
@@ -135,8 +142,20 @@ final class OperandParser {
             filter = terms.term();
             tokens.expect(")");
         }
+        if (name.equals("row_number") && args.isEmpty() && filter == null && tokens.accept("over", "(")) {
+            return rowNumber(at);
+        }
         tokens.refuse("the window function " + name, "over");
         return new Term.Call(function, args, distinct, filter, at);
+    }
+
+    private Term rowNumber(int at) {
+        List<Term> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
+        Term key = tokens.accept("order", "by") ? terms.term() : null;
+        if (key == null || !tokens.accept(")")) {
+            throw SqlException.unsupported("the window function row_number", at);
+        }
+        return new Term.RowNumber(partition, key, at);
     }
 
     /** Some of the standard's functions have keywords where others have commas. */

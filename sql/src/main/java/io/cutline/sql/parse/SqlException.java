@@ -27,6 +27,10 @@ public final class SqlException extends CutlineException {
         return new SqlException(ErrorCode.UNSUPPORTED, feature + " is not supported", offset);
     }
 
+    int offset() {
+        return offset;
+    }
+
     /** As PostgreSQL counts: in characters of the text that the client sent, from 1. */
     public int position(String text) {
         return text.codePointCount(0, Math.min(offset, text.length())) + 1;

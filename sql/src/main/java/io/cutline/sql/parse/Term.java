@@ -54,6 +54,20 @@ public sealed interface Term {
         }
     }
 
+    /** {@code row_number() OVER (PARTITION BY ... ORDER BY key)}. */
+    record RowNumber(List<Term> partition, Term key, int at) implements Term {}
+
+    /**
+     * Something that Cutline lacks, but whose end the parser could find. The binder decides when to refuse it.
+     *
+     * @param operands what it reads of this query
+     */
+    record Unsupported(String message, List<Term> operands, int at) implements Term {
+        static Unsupported array(List<Term> operands, int at) {
+            return new Unsupported("an array is not supported", operands, at);
+        }
+    }
+
     record Row(List<Term> items, int at) implements Term {}
 
     record Scalar(Query query, int at) implements Term {}

@@ -115,8 +115,9 @@ final class TermParser {
 
     private Term extend(Term left, Level level) {
         int at = tokens.at();
-        tokens.refuse("an array", "[");
-        tokens.refuse("OPERATOR()", "operator");
+        if (tokens.accept("[")) {
+            return subscript(left, at);
+        }
         return switch (level) {
             case OR -> chain(left, Op.OR, "or", level);
             case AND -> chain(left, Op.AND, "and", level);
@@ -145,7 +146,9 @@ final class TermParser {
     }
 
     private Term infix(Term left, Level level, int at) {
-        String symbol = tokens.take().text();
+        String symbol = tokens.accept("operator")
+                ? tokens.inParentheses(this::qualifiedSymbol)
+                : tokens.take().text();
         if (tokens.peek().isIn(QUANTIFIERS)) {
             return quantified(left, symbol, tokens.take().is("all"), at);
         }
@@ -156,12 +159,26 @@ final class TermParser {
         return new Term.Infix(symbol, left, right, at);
     }
 
+    private String qualifiedSymbol() {
+        tokens.accept("pg_catalog", ".");
+        return tokens.take(Kind.SYMBOL, "an operator").text();
+    }
+
+    private Term subscript(Term array, int at) {
+        Term index = tokens.sees(":") ? null : term();
+        if (index == null || !tokens.accept("]")) {
+            throw SqlException.unsupported("an array", at);
+        }
+        return Term.Unsupported.array(List.of(array, index), at);
+    }
+
     /** There are no arrays, but one that is spelled out is only a list. */
     private Term quantified(Term left, String symbol, boolean all, int at) {
         if (tokens.seesSubquery()) {
             return new Term.Quantified(left, symbol, all, subquery.get(), at);
         } else if (!symbol.equals(all ? "<>" : "=") || !tokens.accept("(", "array", "[")) {
-            throw SqlException.unsupported("an array", tokens.at());
+            int arrayAt = tokens.at();
+            return Term.Unsupported.array(List.of(left, tokens.inParentheses(this::term)), arrayAt);
         }
         Term in = new Term.In(left, tokens.list(this::term), at);
         tokens.expect("]");

@@ -149,6 +149,25 @@ final class Tokens {
         return inside;
     }
 
+    /** Parses a term in parentheses. If something in it is unsupported, it passes over all of it and says so. */
+    Term orUnsupported(Supplier<Term> parenthesized) {
+        int start = next;
+        int level = depth;
+        try {
+            return parenthesized.get();
+        } catch (SqlException e) {
+            if (e.code() != ErrorCode.UNSUPPORTED) {
+                throw e;
+            }
+            next = start + 1;
+            depth = level;
+            for (int open = 1; open > 0 && !atEnd(); next++) {
+                open += sees("(") ? 1 : sees(")") ? -1 : 0;
+            }
+            return new Term.Unsupported(e.getMessage(), List.of(), e.offset());
+        }
+    }
+
     /** Whether the parenthesis that comes next holds a query, and not an expression or a join that begins with one. */
     boolean seesSubquery() {
         int open = 0;

@@ -8,6 +8,7 @@ import io.cutline.join.plan.Plan;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.bind.Binder;
 import io.cutline.sql.bind.Bound;
+import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
@@ -17,18 +18,19 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
-/** A planned query, with what it takes to run it. Any number of sessions may share it. */
+/** A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog. */
 record Compiled(
         Statement.Mode mode,
         Plan plan,
         List<Column> columns,
         List<Type> parameterTypes,
         List<String> settings,
-        List<IndexInfo> indices) {
+        List<IndexInfo> indices,
+        boolean readsCatalog) {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 
     /** The tokens must be those of a {@link Statement.Read}. */
-    static Compiled of(List<Token> tokens, List<Type> declared, ClusterState state) {
+    static Compiled of(List<Token> tokens, List<Type> declared, ClusterState state, BaseTables tables) {
         Statement.Read read = (Statement.Read) Parser.parse(tokens);
         int mentioned = tokens.stream()
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
@@ -36,14 +38,15 @@ record Compiled(
                 .max()
                 .orElse(0);
         List<Type> undeclared = Collections.nCopies(Math.max(0, mentioned - declared.size()), Type.UNKNOWN);
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state);
+        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state, tables);
         return new Compiled(
                 read.mode(),
                 Planner.plan(bound.rows()),
                 read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
                 bound.parameterTypes(),
                 bound.settings(),
-                bound.indices());
+                bound.indices(),
+                bound.readsCatalog());
     }
 
     /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */

@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.List;
 import java.util.Optional;
@@ -33,11 +34,13 @@ final class Compiler {
     }
 
     private final Catalog catalog;
+    private final BaseTables tables;
     private final Cache<String, Compiled> plans;
     /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
     private final ThreadPoolExecutor planners;
 
     Compiler(Catalog catalog) {
+        this.tables = BaseTables.NONE;
         this.catalog = catalog;
         this.plans = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PLANS).build();
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
@@ -59,15 +62,16 @@ final class Compiler {
         planners.allowCoreThreadTimeOut(true);
     }
 
-    private Compiler(Catalog catalog, Compiler shared) {
+    private Compiler(Catalog catalog, BaseTables tables, Compiler shared) {
+        this.tables = tables;
         this.catalog = catalog;
         this.plans = shared.plans;
         this.planners = shared.planners;
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view) {
-        return new Compiler(view, this);
+    Compiler over(Catalog view, BaseTables itsTables) {
+        return new Compiler(view, itsTables, this);
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
@@ -120,16 +124,18 @@ final class Compiler {
 
     private Compiled planAndKeep(String key, Shape shape, ClusterState state) {
         Compiled compiled = planAfresh(shape, state);
-        if (shape.tokens().size() <= MAX_CACHED_TOKENS && key.length() <= MAX_CACHED_KEY_LENGTH) {
+        if (!compiled.readsCatalog()
+                && shape.tokens().size() <= MAX_CACHED_TOKENS
+                && key.length() <= MAX_CACHED_KEY_LENGTH) {
             plans.put(key, compiled);
         }
         return compiled;
     }
 
     /** The limits on nesting each bound one step. Should several combine to beat them, the stack is the last. */
-    private static Compiled planAfresh(Shape shape, ClusterState state) {
+    private Compiled planAfresh(Shape shape, ClusterState state) {
         try {
-            return Compiled.of(shape.tokens(), shape.declared(), state);
+            return Compiled.of(shape.tokens(), shape.declared(), state, tables);
         } catch (StackOverflowError _) {
             throw ErrorCode.TOO_COMPLEX.error("the statement nests too deeply");
         }

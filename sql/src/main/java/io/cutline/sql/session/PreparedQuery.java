@@ -32,6 +32,13 @@ final class PreparedQuery implements Prepared {
         return planned;
     }
 
+    /** The catalog's rows are part of the plan, so a statement that was prepared earlier must read them again. */
+    void refreshCatalog(Watch watch) {
+        if (described && planned.compiled().readsCatalog()) {
+            planAgain(watch);
+        }
+    }
+
     void planAgain(Watch watch) {
         Planned fresh = compiler.compile(tokens, parameterTypes(), watch);
         if (described && !fresh.compiled().columns().equals(planned.compiled().columns())) {

@@ -51,6 +51,7 @@ final class Queries implements QueryResult.Owner {
 
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
     Result start(PreparedQuery query, List<Object> values, Watch watch) {
+        query.refreshCatalog(watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {

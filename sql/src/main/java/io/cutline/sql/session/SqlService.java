@@ -12,6 +12,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.join.Engine;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
+import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -34,7 +35,16 @@ public final class SqlService implements Sessions {
             Caller caller) {
         Host seenBy(Caller other) {
             Catalog readable = new ReadableCatalog(catalog, other);
-            return new Host(readable, cuts, engine, scheduler, clock, compiler.over(readable), recent, activity, other);
+            return new Host(
+                    readable,
+                    cuts,
+                    engine,
+                    scheduler,
+                    clock,
+                    compiler.over(readable, new NodeTables(cuts, activity, clock, other)),
+                    recent,
+                    activity,
+                    other);
         }
     }
 
@@ -90,7 +100,8 @@ public final class SqlService implements Sessions {
         IndexInfo index = new IndexInfo("t", new UUID(0, 0), 0, true, IndexSettings.DEFAULT, mapping, List.of());
         ClusterState state = new ClusterState(0, Map.of(), Map.of(index.name(), index));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            WARM_UP_QUERIES.forEach(query -> Compiled.of(Lexer.statements(query).getFirst(), List.of(), state));
+            WARM_UP_QUERIES.forEach(
+                    query -> Compiled.of(Lexer.statements(query).getFirst(), List.of(), state, BaseTables.NONE));
         }
     }
 }

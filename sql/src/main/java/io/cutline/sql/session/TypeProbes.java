@@ -6,8 +6,8 @@ import java.util.regex.Pattern;
 /**
  * Answers pgjdbc's questions about the one type of ours that it does not know by heart, which is interval.
  *
- * <p>It asks them of {@code pg_type} before it will read or send such a value. We have no system catalogs, so each question
- * is recognised by how it begins, and replaced by a query that gives PostgreSQL's answer.
+ * <p>It asks them of {@code pg_type} before it will read or send such a value. Most versions ask with arrays and table
+ * functions, so each question is recognised by how it begins, and replaced by a query that gives PostgreSQL's answer.
  */
 final class TypeProbes {
     private record Probe(Pattern start, String answer) {

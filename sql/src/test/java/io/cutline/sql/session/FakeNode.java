@@ -123,6 +123,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
         return CompletableFuture.completedFuture(known);
     }
 
+    @Override
+    public Standing standingOf(IndexInfo index) {
+        return Standing.UNKNOWN;
+    }
+
     /** Each cut is newer than the last, and has its id for every sequence number. */
     @Override
     public CompletableFuture<CutLease> acquire(Wanted request) {

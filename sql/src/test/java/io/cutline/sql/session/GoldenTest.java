@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.SqlException;
 import java.io.IOException;
@@ -40,7 +41,8 @@ class GoldenTest {
 
     private String outcome(String query) {
         try {
-            Compiled compiled = Compiled.of(Lexer.statements(query).getFirst(), List.of(), node.state());
+            Compiled compiled =
+                    Compiled.of(Lexer.statements(query).getFirst(), List.of(), node.state(), BaseTables.NONE);
             return "gives " + Lists.map(compiled.columns(), column -> column.name() + " " + column.type())
                     + (compiled.parameterTypes().isEmpty() ? "" : " of " + compiled.parameterTypes())
                     + "\n" + PlanText.of(compiled.plan());

@@ -31,6 +31,7 @@ final class TimeFunctions {
                         call,
                         (unit, a) -> Casts.cast(
                                 TimeFields.extract(unit, call.arg(1).type(), a.get(1)), Type.NUMERIC, call.type()));
+            case FIT_TIMESTAMP -> a -> Times.round(a.whole(0), (int) a.whole(1));
             case TO_TIMESTAMP -> a -> Times.fromEpochSeconds(a.real(0));
             case MAKE_DATE -> a -> Times.makeDate(a.whole(0), a.whole(1), a.whole(2));
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE -> call.arg(0).type().isNumber() ? null : operator(call);

@@ -102,8 +102,10 @@ final class Builtins {
 
     private static void text() {
         operator("||", Op.APPEND, TEXT, TEXT, TEXT);
-        operator("~~", Op.LIKE, BOOLEAN, TEXT, TEXT);
-        operator("~~*", Op.ILIKE, BOOLEAN, TEXT, TEXT);
+        patternOperators("~~", Op.LIKE);
+        patternOperators("~~*", Op.ILIKE);
+        patternOperators("~", Op.REGEX);
+        patternOperators("~*", Op.IREGEX);
         for (Op op : List.of(Op.LOWER, Op.UPPER, Op.INITCAP, Op.REVERSE, Op.MD5, Op.BTRIM, Op.LTRIM, Op.RTRIM)) {
             function(op, TEXT, TEXT);
         }
@@ -121,6 +123,11 @@ final class Builtins {
         function(Op.STRPOS, INTEGER, TEXT, TEXT);
         function(Op.SPLIT_PART, TEXT, TEXT, TEXT, INTEGER);
         function(Op.CHR, TEXT, INTEGER);
+    }
+
+    private static void patternOperators(String symbol, Op op) {
+        operator(symbol, op, BOOLEAN, TEXT, TEXT);
+        OPERATORS.add("!" + symbol, (result, args) -> Exprs.not(new Expr.Call(op, result, args)), BOOLEAN, TEXT, TEXT);
     }
 
     private static void timeOperators() {

@@ -23,10 +23,10 @@ final class Coercion {
             case "boolean", "bool" -> Type.BOOLEAN;
             case "smallint", "int2" -> Type.SMALLINT;
             case "integer", "int", "int4" -> Type.INTEGER;
-            case "bigint", "int8" -> Type.BIGINT;
+            case "bigint", "int8", "oid" -> Type.BIGINT;
             case "numeric", "decimal", "dec" -> Type.NUMERIC;
             case "double precision", "float8", "float" -> Type.DOUBLE;
-            case "text", "varchar", "character varying", "char varying" -> Type.TEXT;
+            case "text", "name", "varchar", "character varying", "char varying" -> Type.TEXT;
             case "date" -> Type.DATE;
             case "timestamp", "timestamp without time zone" -> Type.TIMESTAMP;
             case "timestamptz", "timestamp with time zone" -> Type.TIMESTAMPTZ;
@@ -44,6 +44,9 @@ final class Coercion {
     static Expr convert(Expr expr, Type type) {
         if (expr.type() == type) {
             return expr;
+        }
+        if (expr instanceof Expr.Call call && call.op() == Op.RAISE) {
+            return new Expr.Call(Op.RAISE, type, call.args());
         }
         if (!Casts.exists(expr.type(), type)) {
             throw ErrorCode.CANNOT_CAST.error("cannot cast type ", expr.type().sqlName(), " to ", type.sqlName());
@@ -72,6 +75,9 @@ final class Coercion {
                 throw ErrorCode.BAD_REQUEST.error("length for type varchar must be at least 1");
             }
             return Exprs.call(Op.LEFT, Type.TEXT, expr, integer(size));
+        }
+        if (expr.type().isTimestamp() && size >= 0 && size < 6) {
+            return Exprs.call(Op.FIT_TIMESTAMP, expr.type(), expr, integer(size));
         }
         boolean fullPrecision = expr.type() == Type.DOUBLE
                 ? size >= 25 && size <= 53

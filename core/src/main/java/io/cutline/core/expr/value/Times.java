@@ -56,6 +56,13 @@ public final class Times {
         throw ErrorCode.DATETIME_OVERFLOW.error("date field value out of range: ", year, "-", month, "-", day);
     }
 
+    /** To so many digits after the second. PostgreSQL rounds a half away from its own epoch, the year 2000. */
+    public static long round(long timestamp, int digits) {
+        long unit = (long) Math.pow(10, 6 - digits);
+        long half = day(timestamp) < LocalDate.of(2000, 1, 1).toEpochDay() ? unit / 2 - 1 : unit / 2;
+        return timestamp(day(timestamp), (timeOfDay(timestamp) + half) / unit * unit);
+    }
+
     public static long fromEpochSeconds(double seconds) {
         // PostgreSQL rounds after moving to its own epoch, the year 2000.
         long epochDay = 10_957;

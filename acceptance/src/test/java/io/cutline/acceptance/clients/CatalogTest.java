@@ -1,0 +1,89 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.harness.local.LocalCluster;
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(SharedCluster.class)
+class CatalogTest {
+    private final LocalCluster cluster;
+    private final Connection connection;
+
+    CatalogTest(LocalCluster cluster) throws SQLException {
+        this.cluster = cluster;
+        connection = cluster.connect(1);
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        connection.close();
+    }
+
+    @Test
+    void jdbcListsTablesAndColumns() throws SQLException {
+        DatabaseMetaData about = connection.getMetaData();
+        assertThat(rows(about.getTables(null, null, "%", new String[] {"TABLE"}), "TABLE_SCHEM", "TABLE_NAME"))
+                .containsSubsequence("public makers", "public parts");
+        assertThat(rows(about.getColumns(null, "public", "parts", "%"), "ORDINAL_POSITION", "COLUMN_NAME", "TYPE_NAME"))
+                .containsExactly(
+                        "1 n int4",
+                        "2 name text",
+                        "3 maker text",
+                        "4 price float8",
+                        "5 added timestamp",
+                        "6 active bool");
+        assertThat(rows(about.getColumns(null, null, "%", "country"), "TABLE_NAME", "ORDINAL_POSITION", "DATA_TYPE"))
+                .contains("makers 2 " + Types.VARCHAR);
+        assertThat(rows(about.getSchemas(), "TABLE_SCHEM"))
+                .containsExactly("information_schema", "pg_catalog", "public");
+        assertThat(rows(about.getCatalogs(), "TABLE_CAT")).containsExactly("cutline");
+        assertThat(rows(about.getPrimaryKeys(null, null, "parts"))).isEmpty();
+    }
+
+    /** From its fifth run the driver keeps the statement on the server. */
+    @Test
+    void aPreparedStatementSeesNewIndices() throws SQLException {
+        try (var listing = connection.prepareStatement("SELECT count(*) FROM pg_class WHERE relname LIKE 'listed%'")) {
+            for (int run = 0; run < 7; run++) {
+                assertThat(rows(listing.executeQuery(), "count")).containsExactly("0");
+            }
+            cluster.rest(1).put("/listed", "{}").require();
+            assertThat(rows(listing.executeQuery(), "count")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void operatorsSeeRunningQueriesAndCuts() throws SQLException {
+        String own = "select state, query from pg_stat_activity";
+        try (var statement = connection.createStatement()) {
+            assertThat(rows(statement.executeQuery(own), "state", "query")).contains("active " + own);
+            String cuts = "SELECT cut_id > 0 AND age_ms >= 0 AS has_cut FROM cutline.cuts WHERE index_name = 'parts'";
+            assertThat(rows(statement.executeQuery(cuts), "has_cut")).containsExactly("t");
+        }
+    }
+
+    private static List<String> rows(ResultSet result, String... columns) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (result) {
+            while (result.next()) {
+                StringJoiner row = new StringJoiner(" ");
+                for (String column : columns) {
+                    row.add(result.getString(column));
+                }
+                rows.add(row.toString());
+            }
+        }
+        return rows;
+    }
+}

@@ -1,0 +1,126 @@
+package io.cutline.sql.bind;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.typing.Typing;
+import io.cutline.sql.algebra.Lists;
+import io.cutline.sql.algebra.Node;
+import io.cutline.sql.catalog.BaseTables;
+import io.cutline.sql.catalog.Definitions;
+import io.cutline.sql.parse.Query;
+import io.cutline.sql.parse.SqlException;
+import io.cutline.sql.parse.Term;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
+final class CatalogBinder {
+    private static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
+
+    private final Binder binder;
+    private final Function<String, Optional<BaseTables.Table>> source;
+
+    /** Each is read once, so that all its uses agree. */
+    private final Map<String, Optional<Output>> baseTables = new HashMap<>();
+
+    private boolean read;
+
+    CatalogBinder(Binder binder, Function<String, Optional<BaseTables.Table>> source) {
+        this.binder = binder;
+        this.source = source;
+    }
+
+    /** Whether any of its tables has been bound so far. */
+    boolean isRead() {
+        return read;
+    }
+
+    /** Empty if the name should be an index's. An index hides a table of {@code pg_catalog} that is named bare. */
+    Optional<Output> table(Query.Table table) {
+        List<String> parts = table.name();
+        String name = parts.getLast();
+        String schema = parts.size() == 1 ? "pg_catalog" : parts.get(parts.size() - 2);
+        if (parts.size() == 1 && binder.hasIndex(name)) {
+            return Optional.empty();
+        }
+        Optional<Output> found = schema.equals("cutline")
+                ? baseTables.computeIfAbsent(name, _ -> source.apply(name).map(this::values))
+                : Definitions.view(schema, name)
+                        .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)));
+        if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
+            throw SqlException.unsupported("the system catalog " + schema + "." + name, table.at());
+        }
+        read |= found.isPresent();
+        return found;
+    }
+
+    private Output values(BaseTables.Table table) {
+        List<Expr.Ref> columns =
+                Lists.map(table.columns(), column -> binder.workspace().fresh(column.type()));
+        List<List<Expr>> rows = Lists.map(
+                table.rows(),
+                row -> IntStream.range(0, columns.size())
+                        .<Expr>mapToObj(i -> new Expr.Literal(columns.get(i).type(), row.get(i)))
+                        .toList());
+        return new Output(new Node.Values(columns, rows), Lists.map(table.columns(), Column::name));
+    }
+
+    Optional<Expr> function(String name, List<Expr> args, int at) {
+        return Definitions.function(name, args.size()).map(macro -> {
+            List<Names.Field> fields = IntStream.range(0, args.size())
+                    .mapToObj(i -> new Names.Field(macro.parameters().get(i), args.get(i), false))
+                    .toList();
+            Scope scope = Scope.OUTERMOST.nest(new Names(fields, Map.of()), name);
+            return within(at, () -> new TermBinder(binder, scope).bind(macro.body()));
+        });
+    }
+
+    /** Whether values of this type are oids that are read and written as names. */
+    static boolean namesObjects(String type) {
+        return OBJECT_TYPES.contains(type);
+    }
+
+    Expr oidOf(Term.Cast cast, Expr operand) {
+        Typing typing = binder.typing();
+        if (operand.type().isInteger()) {
+            return operand;
+        }
+        Expr name = typing.resolved(operand);
+        Expr unknown = Exprs.call(
+                Op.RAISE,
+                Type.INTEGER,
+                new Expr.Literal(Type.TEXT, ErrorCode.INDEX_NOT_FOUND.name()),
+                typing.function(
+                        "concat",
+                        List.of(Typing.string(cast.type() + " \""), name, Typing.string("\" does not exist"))));
+        Expr oid = function("to_" + cast.type(), List.of(name), cast.at()).orElseThrow();
+        return typing.caseWhen(
+                List.of(typing.isNull(name)),
+                List.of(Typing.nullLiteral()),
+                typing.function("coalesce", List.of(oid, unknown)));
+    }
+
+    Expr nameOf(Term.Cast cast, Expr oid) {
+        return function(cast.type() + "out", List.of(oid), cast.at()).orElseThrow();
+    }
+
+    /** An offset in a definition would mean nothing to the client, so a failure there points at its use. */
+    private static <T> T within(int at, Supplier<T> definition) {
+        try {
+            return definition.get();
+        } catch (SqlException e) {
+            throw new SqlException(e.code(), e.getMessage(), at);
+        }
+    }
+}

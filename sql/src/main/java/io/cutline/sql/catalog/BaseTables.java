@@ -1,0 +1,17 @@
+package io.cutline.sql.catalog;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.data.Column;
+import java.util.List;
+import java.util.Optional;
+
+/** The tables of the schema {@code cutline}, as one caller may see them now. */
+public interface BaseTables {
+    BaseTables NONE = (_, _) -> Optional.empty();
+
+    /** Values are boxed as a vector boxes them. */
+    record Table(List<Column> columns, List<List<Object>> rows) {}
+
+    /** @param readable the indices that the caller may read */
+    Optional<Table> find(String name, ClusterState readable);
+}
