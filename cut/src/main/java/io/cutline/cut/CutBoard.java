@@ -97,9 +97,10 @@ final class CutBoard implements Cuts {
     }
 
     synchronized void add(DatedCut arrived) {
-        // A relay that has just taken over has only old readings, and what was before an earlier cut was before this
-        // one.
-        long beforeNanos = cuts.headMap(arrived.cut().id()).values().stream()
+        // A relay that has just taken over has only old readings. But what was before an earlier cut was before this
+        // one,
+        // and this one may have come already, by the old route.
+        long beforeNanos = cuts.headMap(arrived.cut().id(), true).values().stream()
                 .mapToLong(DatedCut::beforeNanos)
                 .reduce(arrived.beforeNanos(), Math::max);
         cuts.put(arrived.cut().id(), new DatedCut(arrived.cut(), beforeNanos));
