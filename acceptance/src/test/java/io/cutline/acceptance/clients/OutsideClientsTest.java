@@ -50,12 +50,15 @@ class OutsideClientsTest {
                         "-c",
                         "SELECT nme FROM parts",
                         "-c",
+                        "\\copy (SELECT maker, country || ',' AS c FROM makers ORDER BY 1) TO STDOUT WITH CSV HEADER",
+                        "-c",
                         "BEGIN; SELECT 1.50 AS n; COMMIT")
                 .require();
         assertThat(output)
                 .containsSubsequence(
                         "country|count|min\nDE|2500|2024-01-01 00:00:00.25\nFR|2500|2024-01-01 00:00:00.25\n(2 rows)\n",
                         "LINE 1: SELECT nme FROM parts\n               ^\nHINT:",
+                        "maker,c\nm0,\"DE,\"\nm1,\"FR,\"\n",
                         "COMMIT\n");
     }
 

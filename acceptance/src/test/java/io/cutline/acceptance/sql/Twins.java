@@ -60,6 +60,13 @@ final class Twins implements AutoCloseable {
         return postgres;
     }
 
+    /** A connection to the cluster that sees every loaded row. */
+    Connection connect() throws SQLException {
+        Connection connection = cluster.connect(0);
+        awaitLoadedRows(connection);
+        return connection;
+    }
+
     /** Replaces whatever was loaded before. */
     void load(List<Table> tables, Layout layout) throws SQLException {
         for (Table table : loaded) {

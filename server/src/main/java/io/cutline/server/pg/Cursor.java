@@ -1,7 +1,11 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.sql.CopyResult;
 import io.cutline.sql.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -26,6 +30,10 @@ final class Cursor implements AutoCloseable {
      * @param checkpoint runs before each wait for rows, and may throw
      */
     void send(Output out, long limit, Runnable checkpoint) {
+        if (result instanceof CopyResult copy && !ended) {
+            copy(copy, out, checkpoint);
+            return;
+        }
         long sent = 0;
         while (sent < limit && hasRows(checkpoint)) {
             int count = (int) Math.min(batch.rows() - position, limit - sent);
@@ -38,6 +46,24 @@ final class Cursor implements AutoCloseable {
         } else {
             out.signal(Output.Signal.PORTAL_SUSPENDED);
         }
+    }
+
+    /** A copy cannot be suspended, so it has no limit. */
+    private void copy(CopyResult copy, Output out, Runnable checkpoint) {
+        out.copyOut(copy.names().size());
+        if (copy.format().header()) {
+            out.copyData(copy.format().line(copy.names()));
+        }
+        long sent = 0;
+        for (; hasRows(checkpoint); position++, sent++) {
+            List<String> values = new ArrayList<>(batch.columns().size());
+            for (Vector column : batch.columns()) {
+                values.add(column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position)));
+            }
+            out.copyData(copy.format().line(values));
+        }
+        out.signal(Output.Signal.COPY_DONE);
+        out.commandComplete(result.tag(sent));
     }
 
     @Override

@@ -24,6 +24,7 @@ final class Output {
         PARSE_COMPLETE('1'),
         BIND_COMPLETE('2'),
         CLOSE_COMPLETE('3'),
+        COPY_DONE('c'),
         NO_DATA('n'),
         PORTAL_SUSPENDED('s'),
         EMPTY_QUERY('I');
@@ -131,6 +132,23 @@ final class Output {
             }
             end();
         }
+    }
+
+    /** Starts a COPY TO STDOUT in which every column is text. */
+    void copyOut(int columns) {
+        begin('H');
+        bytes.int8(0);
+        bytes.int16(columns);
+        for (int i = 0; i < columns; i++) {
+            bytes.int16(0);
+        }
+        end();
+    }
+
+    void copyData(String line) {
+        begin('d');
+        bytes.text(line);
+        end();
     }
 
     void commandComplete(String tag) {

@@ -11,6 +11,7 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
+import io.cutline.sql.CopyResult;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -92,6 +93,9 @@ public final class SqlEndpoint {
                         : TextFormat.parse(types.get(i), params.get(i).asText()))
                 .toList();
         try (Result result = session.execute(statement, values)) {
+            if (result instanceof CopyResult) {
+                throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
+            }
             ResultJson.write(json, result, body.path("explain_cut").asBoolean());
         }
     }

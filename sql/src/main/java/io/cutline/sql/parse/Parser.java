@@ -38,7 +38,7 @@ public final class Parser {
         return parsed;
     }
 
-    /** Whether it can only be a {@link Statement.Read}. Any other statement is a command, or wrong. */
+    /** Whether it can only be a {@link Statement.Read}. Any other statement is a command, a COPY, or wrong. */
     public static boolean startsQuery(List<Token> statement) {
         return statement.getFirst().isIn(STARTS_READ);
     }
@@ -64,6 +64,8 @@ public final class Parser {
             return new Statement.Deallocate(tokens.accept("all") ? null : tokens.name());
         } else if (tokens.accept("discard")) {
             return discard();
+        } else if (tokens.accept("copy")) {
+            return new CopyParser(tokens).copy();
         }
         Mode mode = tokens.accept("explain") ? explainMode() : Mode.RUN;
         refuseOtherCommands(tokens);

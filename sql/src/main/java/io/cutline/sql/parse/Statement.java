@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import io.cutline.sql.CopyFormat;
 import java.util.List;
 
 /** One statement as it was written. */
@@ -12,6 +13,9 @@ public sealed interface Statement {
         EXPLAIN,
         EXPLAIN_ANALYZE
     }
+
+    /** COPY TO STDOUT. The query is a statement of its own, so that it is planned and cached as any other. */
+    record Copy(List<Token> query, CopyFormat format) implements Statement {}
 
     /** A statement about the session itself. */
     sealed interface Command extends Statement {}

@@ -107,9 +107,13 @@ final class Tokens {
         return next;
     }
 
+    List<Token> takenSince(int mark) {
+        return tokens.subList(mark, next);
+    }
+
     /** The tokens taken since a mark, in a form that is equal wherever they stand. */
     List<String> since(int mark) {
-        return tokens.subList(mark, next).stream()
+        return takenSince(mark).stream()
                 .map(token -> token.kind() + " " + token.text())
                 .toList();
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.sql.CopyResult;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -54,7 +55,7 @@ final class SqlSession implements Session {
 
     private Result run(List<Token> tokens) {
         if (!Parser.startsQuery(tokens)) {
-            return command(parseCommand(tokens, List.of()));
+            return execute(prepareOther(tokens, List.of()), List.of());
         }
         return started(
                 tokens,
@@ -71,7 +72,7 @@ final class SqlSession implements Session {
             } else if (statements.isEmpty()) {
                 return new PreparedCommand(new Statement.Empty(), List.of());
             } else if (!Parser.startsQuery(statements.getFirst())) {
-                return parseCommand(statements.getFirst(), types);
+                return prepareOther(statements.getFirst(), types);
             }
             return prepareQuery(statements.getFirst(), types);
         });
@@ -84,13 +85,20 @@ final class SqlSession implements Session {
         }
     }
 
-    private static PreparedCommand parseCommand(List<Token> tokens, List<Type> declared) {
+    private Prepared prepareOther(List<Token> tokens, List<Type> declared) {
+        Statement statement = Parser.parse(tokens);
+        if (statement instanceof Statement.Copy copy) {
+            return new PreparedCopy(prepareQuery(copy.query(), declared), copy.format());
+        }
         List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
-        return new PreparedCommand((Statement.Command) Parser.parse(tokens), types);
+        return new PreparedCommand((Statement.Command) statement, types);
     }
 
     @Override
     public Result execute(Prepared statement, List<Object> values) {
+        if (statement instanceof PreparedCopy copy) {
+            return new CopyResult(execute(copy.query(), values), copy.format());
+        }
         return guarded(() -> statement instanceof PreparedQuery query
                 ? started(query.tokens(), watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
