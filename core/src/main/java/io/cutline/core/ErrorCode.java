@@ -52,7 +52,8 @@ public enum ErrorCode {
     ACTIVE_TRANSACTION("25001", 400, "active_sql_transaction"),
     IN_FAILED_TRANSACTION("25P02", 400, "in_failed_sql_transaction"),
     CUT_DOES_NOT_COVER("40001", 409, "serialization_failure"),
-    CANCELLED("57014", 408, "query_canceled"),
+    /** Not 408, on which a browser silently sends the request again. */
+    CANCELLED("57014", 400, "query_canceled"),
 
     // Values.
     UNDEFINED_FUNCTION("42883", 400, "undefined_function"),

@@ -20,6 +20,7 @@ import io.cutline.server.pg.PgProtocol;
 import io.cutline.server.rest.BulkEndpoint;
 import io.cutline.server.rest.CatEndpoints;
 import io.cutline.server.rest.ClusterEndpoints;
+import io.cutline.server.rest.ConsoleEndpoints;
 import io.cutline.server.rest.DocumentEndpoints;
 import io.cutline.server.rest.IndexEndpoints;
 import io.cutline.server.rest.QueryEndpoints;
@@ -177,6 +178,7 @@ public final class Node implements AutoCloseable {
         new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
         new BulkEndpoint(cluster.documents(), cuts).addTo(router);
+        new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
         new SqlEndpoint(sessions).addTo(router);
         new QueryEndpoints(sessions.activity()).addTo(router);
         router.needing(Right.READ)

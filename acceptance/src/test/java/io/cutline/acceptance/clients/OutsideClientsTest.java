@@ -1,7 +1,7 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.clients.Program.needs;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
@@ -125,9 +125,5 @@ class OutsideClientsTest {
         assertThat(Program.run(environment, "node", folder.resolve("client.js").toString())
                         .require())
                 .endsWith("ok\n");
-    }
-
-    private static void needs(boolean installed, String client) {
-        assumeTrue(installed || "true".equals(System.getenv("CI")), client + " is not installed; .ci/run installs it");
     }
 }

@@ -92,6 +92,8 @@ public final class DemoCommand implements Runnable {
         System.out.printf(
                 """
 
+                Open the console in a browser: http://%2$s/
+
                 Any node takes any request:
                   psql postgresql://cutline@%1$s/cutline
                   %3$s

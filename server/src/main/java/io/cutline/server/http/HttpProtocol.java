@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
@@ -78,7 +79,7 @@ public final class HttpProtocol implements Protocol {
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
-            Request request = new Request(params, body.readWhole(memory), memory, client, caller);
+            Request request = new Request(params, body.readWhole(memory), memory, client, caller, wantsPage(head));
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;
@@ -95,6 +96,11 @@ public final class HttpProtocol implements Protocol {
         sample.stop(meters.timer(
                 "cutline.http.requests", "route", routeName, "status", Integer.toString(response.status())));
         return response.keepsAlive();
+    }
+
+    /** Not {@code text/html}, which Java's own HttpURLConnection asks for unless it is told otherwise. */
+    private static boolean wantsPage(HttpRequest head) {
+        return head.headers().get(HttpHeaderNames.ACCEPT, "").contains("application/xhtml+xml");
     }
 
     private static Target target(HttpRequest head) {

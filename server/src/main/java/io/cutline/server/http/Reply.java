@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.CutlineException;
 import java.io.IOException;
+import java.util.Map;
 
 /** An endpoint's answer. */
 public sealed interface Reply {
@@ -15,7 +16,11 @@ public sealed interface Reply {
 
     record Streamed(int status, Writer body) implements Reply {}
 
-    record Text(String contentType, String body) implements Reply {}
+    record Text(String contentType, String body, Map<String, String> headers) implements Reply {
+        public Text(String contentType, String body) {
+            this(contentType, body, Map.of());
+        }
+    }
 
     static Reply of(int status, JsonNode body) {
         return new Streamed(status, json -> json.writeTree(body));

@@ -13,8 +13,10 @@ import java.util.Optional;
  *
  * @param params those of the query string, and the segments that the route's pattern names
  * @param memory holds the body already. An endpoint adds what else it keeps in proportion to the body
+ * @param wantsPage whether a browser will show the reply as a page
  */
-public record Request(Map<String, String> params, byte[] body, Budget.Share memory, Client client, Caller caller) {
+public record Request(
+        Map<String, String> params, byte[] body, Budget.Share memory, Client client, Caller caller, boolean wantsPage) {
     public Optional<String> param(String name) {
         return Optional.ofNullable(params.get(name));
     }

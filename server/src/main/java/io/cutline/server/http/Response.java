@@ -53,8 +53,9 @@ final class Response extends OutputStream {
         pending = client.newBuffer();
         try {
             switch (reply) {
-                case Reply.Text(String contentType, String text) -> {
+                case Reply.Text(String contentType, String text, var headers) -> {
                     head = head(200, contentType, keepAlive);
+                    headers.forEach(head.headers()::set);
                     write(text.getBytes(StandardCharsets.UTF_8));
                 }
                 case Reply.Streamed(int status, Reply.Writer body) -> {

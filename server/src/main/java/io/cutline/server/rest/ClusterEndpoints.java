@@ -38,7 +38,7 @@ public final class ClusterEndpoints {
     }
 
     public void addTo(Router router) {
-        router.forAnyUser().add("GET", "/", _ -> identity());
+        router.forAnyUser().add("GET", "/", request -> request.wantsPage() ? ConsoleEndpoints.PAGE : identity());
         router.forAnyUser().add("GET", "/_cluster/health", this::health, "wait_for_status");
         router.add("POST", "/_cluster/_accept_metadata_loss", _ -> done(admin.acceptMetadataLoss()));
         router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));

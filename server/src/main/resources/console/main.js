@@ -1,0 +1,111 @@
+// Wires the parts of the console together.
+import { get, poll, query } from './api.js';
+import { chart } from './chart.js';
+import { byId, counted, html } from './dom.js';
+import { Editor } from './editor.js';
+import { ClusterMap } from './map.js';
+import { plan } from './plan.js';
+import { showQueries } from './queries.js';
+import { Schema } from './schema.js';
+import { downloadCsv, table } from './table.js';
+import { tokens } from './words.js';
+
+const STALE_CUT_MS = 1500;
+
+const schema = new Schema(name => editor.insert(name));
+const editor = new Editor(schema.columns, () => run(false));
+const map = new ClusterMap();
+let running = new AbortController();
+let answer;
+let view = table;
+
+async function run(explain) {
+  const text = editor.text;
+  const firstWord = tokens(text).find(token => token.kind !== 'comment' && token.word.trim())?.word;
+  const isExplain = firstWord?.toUpperCase() === 'EXPLAIN';
+  const prefix = explain && !isExplain ? 'EXPLAIN ANALYZE ' : '';
+  const showsPlan = explain || isExplain;
+  const { signal } = begin();
+  const started = performance.now();
+  try {
+    // An answer that was reused ran no plan, and so would have no figures to show.
+    answer = await query({ query: prefix + text, cache: !showsPlan }, signal);
+    byId('summary').textContent = summary(performance.now() - started, showsPlan);
+    if (showsPlan) byId('result').replaceChildren(plan(answer.rows.flat()));
+    else showAs(view);
+  } catch (failure) {
+    if (signal.aborted) return;
+    showError(failure);
+    if (failure.position && editor.text === text) editor.markError(Math.max(1, failure.position - prefix.length));
+  }
+  byId('stop').disabled = true;
+}
+
+/** Stops the query before, and clears its answer so that it cannot be taken for the new one's. */
+function begin() {
+  running.abort();
+  running = new AbortController();
+  byId('result').replaceChildren();
+  byId('error').hidden = byId('views').hidden = true;
+  byId('stop').disabled = false;
+  byId('summary').textContent = 'Running…';
+  return running;
+}
+
+/** The node cancels a query whose client has hung up. */
+function stop() {
+  running.abort();
+  byId('stop').disabled = true;
+  byId('summary').textContent = 'Stopped.';
+}
+
+function summary(elapsedMs, showsPlan) {
+  const what = showsPlan ? 'Explained' : counted(answer.rows.length, 'row');
+  const cut = answer.cut ? `, at cut ${answer.cut.id}, which was ${answer.cut.age_ms} ms old` : '';
+  return `${what} in ${Math.round(elapsedMs)} ms${cut}`;
+}
+
+function showAs(chosen) {
+  view = chosen;
+  byId('views').hidden = false;
+  byId('as-table').ariaPressed = view === table;
+  byId('as-chart').ariaPressed = view === chart;
+  byId('result').replaceChildren(view(answer));
+}
+
+function showError({ message, sqlstate, hint }) {
+  byId('summary').textContent = '';
+  byId('error').hidden = false;
+  byId('error').replaceChildren(html('b', {}, message), html('small', {}, sqlstate), html('div', {}, hint));
+}
+
+function showCut(words, isFine) {
+  byId('cut-age').textContent = words;
+  byId('cut-age').classList.toggle('bad', !isFine);
+}
+
+async function watchNode() {
+  const [{ node, cut_age_ms: ageMs }, queries] = await Promise.all([get('/_console/status'), get('/_cat/queries?format=json')]);
+  byId('node-name').textContent = node;
+  showCut(ageMs === null ? 'no cut yet' : `cut is ${(ageMs / 1000).toFixed(2)} s old`, ageMs !== null && ageMs < STALE_CUT_MS);
+  showQueries(queries);
+  return 1000;
+}
+
+/** Both calls make the node ask every other, so a larger cluster is looked at less often. */
+async function watchCluster() {
+  const [nodes, copies] = await Promise.all([get('/_cat/nodes?format=json'), get('/_cat/shards?format=json')]);
+  map.show(nodes, copies);
+  byId('map').classList.remove('stale');
+  await schema.follow([...new Set(copies.map(copy => copy.index))]);
+  return Math.max(2000, 100 * nodes.length);
+}
+
+byId('run').onclick = () => run(false);
+byId('explain').onclick = () => run(true);
+byId('stop').onclick = stop;
+byId('as-table').onclick = () => showAs(table);
+byId('as-chart').onclick = () => showAs(chart);
+byId('csv').onclick = () => downloadCsv(answer);
+poll(watchNode, () => showCut('this node does not answer', false));
+poll(watchCluster, () => byId('map').classList.add('stale'));
