@@ -13,6 +13,8 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
 import io.cutline.join.Engine.KeyTravel;
+import io.cutline.join.dispatch.Branching;
+import io.cutline.join.dispatch.Relay;
 import io.cutline.join.plan.Plan;
 import io.cutline.join.plan.Plan.Join.Kind;
 import io.cutline.join.worker.Packed;
@@ -71,7 +73,12 @@ class KeyExplosionTest {
     private Reference reference;
 
     private void start(int cap, long pageBytes, List<List<Object>> keys, List<List<Object>> facts) throws IOException {
-        cluster = new TestCluster(folder, TestCluster.settings(pageBytes));
+        start(cap, TestCluster.settings(pageBytes), keys, facts);
+    }
+
+    private void start(int cap, JoinSettings settings, List<List<Object>> keys, List<List<Object>> facts)
+            throws IOException {
+        cluster = new TestCluster(folder, settings);
         cluster.create("keys", MAPPING, 2, cap);
         cluster.create("facts", MAPPING, 3, cap);
         cluster.load("keys", keys);
@@ -202,9 +209,7 @@ class KeyExplosionTest {
 
     @Test
     void aLargeKeySetReachesEachNodeOnceHoweverManyPagesFollow() throws IOException {
-        List<List<Object>> rows = IntStream.range(0, 3000)
-                .mapToObj(number -> Arrays.<Object>asList("k".repeat(600) + number, null, null, null, (long) number))
-                .toList();
+        List<List<Object>> rows = rowsWithLongKeys();
         start(SMALL_CAP * 10, 100_000, rows.subList(0, 1000), rows);
         List<String> receivers = new CopyOnWriteArrayList<>();
         cluster.network.watchRequests((node, request) -> {
@@ -221,6 +226,38 @@ class KeyExplosionTest {
         assertThat((long) receivers.size())
                 .as("%s%n%s", receivers, outcome.analysis())
                 .isBetween(1L, Set.copyOf(receivers).size() + outcome.stats().hedges());
+    }
+
+    private static List<List<Object>> rowsWithLongKeys() {
+        return IntStream.range(0, 3000)
+                .mapToObj(number -> Arrays.<Object>asList("k".repeat(600) + number, null, null, null, (long) number))
+                .toList();
+    }
+
+    @Test
+    void aLargeKeySetGoesDownEachEdgeOfATreeOnceHoweverManyPagesFollow() throws IOException {
+        List<List<Object>> rows = rowsWithLongKeys();
+        start(20, TestCluster.settings(2_000).with(new Branching(1, 2)), rows.subList(0, 1000), rows);
+        List<ScanRequest> requests = new CopyOnWriteArrayList<>();
+        cluster.network.watchRequests((_, request) -> {
+            switch (request) {
+                case ScanRequest scan -> requests.add(scan);
+                case Relay.Request relayed -> requests.add(relayed.scan());
+                default -> {}
+            }
+        });
+        Plan plan = join(Kind.INNER, scan("keys", 1000), scan("facts", Integer.MAX_VALUE), KeyType.STRING);
+        Outcome outcome = run(plan, KeyTravel.EXACT);
+
+        assertThat(outcome.rows()).hasSize(1000);
+        assertThat(requests).hasSizeGreaterThan(50);
+        // To the two copies of one group, to two relays, and from each of those to the two other nodes.
+        // A relay that loses a race with a hedge drops the keys, and so do its two workers.
+        int edges = 2 + 2 + 2 * 2;
+        assertThat(requests.stream()
+                        .filter(scan -> scan.fragment().filter(Packed::isLarge).isPresent())
+                        .count())
+                .isBetween(1L, edges + 3 * outcome.stats().hedges());
     }
 
     @Test
