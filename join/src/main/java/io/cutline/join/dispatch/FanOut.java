@@ -323,13 +323,13 @@ public final class FanOut implements AutoCloseable {
             return;
         }
         peer.ping();
-        hedge(attempt, peer.isSuspect(), silentNanos > SILENT_AFTER_NANOS);
+        hedge(attempt, peer.isSuspect(), silentNanos > SILENT_AFTER_NANOS && !dispatcher.peers.mostAreSuspect());
         watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /**
      * A request is hedged once it is overdue or its node is suspect. Only leaving a node that says nothing at all is free:
-     * in an overloaded cluster every node is suspect by turns, but none is silent.
+     * in an overloaded cluster every node is suspect by turns, but none is silent. To a node whose own link is full all seem silent, and its hedges would keep it full.
      */
     private void hedge(Attempt attempt, boolean suspect, boolean silent) {
         if (!suspect && age(attempt) < patienceNanos(attempt)) {

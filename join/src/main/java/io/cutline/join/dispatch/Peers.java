@@ -5,6 +5,7 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.join.worker.WorkerCalls;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +19,7 @@ final class Peers {
     private static final int PINGS_TO_RECOVER = 3;
     private static final double LEAST_WAIT_NANOS = 1e5;
     private static final double NANOS_PER_OPEN_REQUEST = 1e6;
+    private static final int FEW = 5;
     /** A bad record fades, or a node that is avoided could never clear it. */
     private static final double FADE_NANOS = 1e9;
 
@@ -48,6 +50,12 @@ final class Peers {
     void noteWait(long nanos) {
         double usual = usualWaitNanos;
         usualWaitNanos = Math.max(LEAST_WAIT_NANOS, usual * (nanos > usual ? 1.03 : 0.97));
+    }
+
+    /** Whether more than a few nodes, and most of those in use, are late with pings. Then the fault is likely to be here. */
+    boolean mostAreSuspect() {
+        List<Peer> inUse = peers.values().stream().filter(Peer::isInUse).toList();
+        return inUse.stream().filter(Peer::isLate).count() > Math.max(FEW, inUse.size() / 2);
     }
 
     final class Peer {
@@ -109,12 +117,17 @@ final class Peers {
             return delayNanos * Math.exp((measuredNanos - clock.nanoTime()) / FADE_NANOS);
         }
 
+        private synchronized boolean isInUse() {
+            return openRequests > 0 || silentNanos() < PING_TIMEOUT.toNanos();
+        }
+
+        private synchronized boolean isLate() {
+            return pingsOwed > 0 || (pinging && clock.nanoTime() - pingedNanos > PROMPT_NANOS);
+        }
+
         /** A node is suspect from a failed call or a late ping until it answers several pings promptly. Asking sends those. */
         boolean isSuspect() {
-            boolean suspect;
-            synchronized (this) {
-                suspect = pingsOwed > 0 || (pinging && clock.nanoTime() - pingedNanos > PROMPT_NANOS);
-            }
+            boolean suspect = isLate();
             if (suspect) {
                 ping();
             }

@@ -201,7 +201,7 @@ class FanOutTest {
         assertWithinBudget(exact(scans, "overloaded"));
     }
 
-    private static void assertWithinBudget(List<SimulatedScans.Result> results) {
+    static void assertWithinBudget(List<SimulatedScans.Result> results) {
         long hedges =
                 results.stream().mapToLong(result -> result.traffic().hedges()).sum();
         long requests = results.stream()

@@ -113,6 +113,16 @@ class RelayTest {
         }
     }
 
+    @Test
+    void aCoordinatorWhoseOwnLinkIsSlowHedgesWithinTheBudget() {
+        for (Branching branching : List.of(Branching.FLAT, Branching.DEFAULT)) {
+            SimulatedScans scans = warm(64, branching);
+            scans.sim.network().slowDown("coordinator", Duration.ofMillis(400));
+            scans.load(50, Duration.ofMillis(500));
+            FanOutTest.assertWithinBudget(exact(scans, SHARDS));
+        }
+    }
+
     /** Prints the table in the journal. */
     @Test
     @EnabledIfSystemProperty(named = "cutline.measure", matches = "true")
