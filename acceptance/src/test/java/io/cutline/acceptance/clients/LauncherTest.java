@@ -67,6 +67,8 @@ class LauncherTest {
 
     @Test
     void theArchiveRunsWithoutSourcesOrMaven(@TempDir Path elsewhere) throws IOException {
+        // Or the messages of a build would be mixed with the path.
+        cutline("build").require();
         String archive = cutline("archive").require().strip();
         Program.run(Map.of(), "tar", "xzf", archive, "-C", elsewhere.toString()).require();
         Files.writeString(elsewhere.resolve("mvn"), "exit 1").toFile().setExecutable(true);

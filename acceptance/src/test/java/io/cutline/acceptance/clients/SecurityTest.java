@@ -210,6 +210,20 @@ class SecurityTest {
     }
 
     @Test
+    void theCatalogListsOnlyWhatMayBeRead() throws SQLException {
+        Login browser = cluster.user("browser", "'sales': 'read'");
+        try (Connection all = cluster.connect(admin);
+                Connection some = cluster.connect(browser)) {
+            for (String listing : List.of(
+                    "SELECT min(table_name) FROM information_schema.columns WHERE table_name IN ('payroll', 'sales')",
+                    "SELECT min(index_name) FROM cutline.cuts")) {
+                assertThat(first(all.prepareStatement(listing))).isEqualTo("payroll");
+                assertThat(first(some.prepareStatement(listing))).isEqualTo("sales");
+            }
+        }
+    }
+
+    @Test
     void aChangeToAUserReachesOpenConnectionsAndRememberedPasswords() throws SQLException {
         Login temp = cluster.user("temp", "'payroll': 'read'");
         try (Connection connection = SecuredCluster.connect(sql, temp.jdbcParameters() + "&prepareThreshold=1")) {
