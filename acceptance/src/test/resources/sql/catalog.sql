@@ -8,6 +8,7 @@ SELECT typname::text, typlen, typcategory::text, oid::int FROM pg_type WHERE typ
 SELECT typname::text, row_number() OVER (PARTITION BY typcategory ORDER BY oid) FROM pg_type WHERE oid IN (16, 20, 23, 701, 1082, 1114)
 SELECT count(*) FROM sales s JOIN pg_attribute a ON a.attname = 'qty' AND a.attrelid = 'sales'::regclass
 WITH pg_class AS (SELECT 1 AS x) SELECT x, to_regclass('absent') IS NULL AS absent FROM pg_class
+SELECT information_schema.tables.table_name::text, 'pg_class'::regclass::text, NULL::regclass::text FROM information_schema.tables WHERE table_name = 'sales'
 error SELECT 'absent'::regclass
 -- What is missing fails as soon as a row needs it.
 SELECT polname::text FROM pg_policy WHERE 0 = ANY (polroles)

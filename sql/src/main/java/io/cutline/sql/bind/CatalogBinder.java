@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
-    private static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
+    static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
     private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
     private final Binder binder;

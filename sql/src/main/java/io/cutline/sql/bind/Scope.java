@@ -51,7 +51,7 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
 
     /** {@code a.b} is column b of table a if there is one, and otherwise the nested field {@code "a.b"}. */
     Field column(Term.Name name) {
-        List<String> parts = name.parts().size() > 2 ? withoutSchema(name.parts()) : name.parts();
+        List<String> parts = name.parts().size() > 2 ? withoutAnySchema(name.parts()) : name.parts();
         String qualified = String.join(".", parts.subList(1, parts.size()));
         for (Scope scope = this; scope != null; scope = scope.parent) {
             List<Field> table = parts.size() > 1 ? scope.names.tables().get(parts.getFirst()) : null;
@@ -102,6 +102,12 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
             return parts.subList(2, parts.size());
         }
         return parts.size() > 1 && parts.getFirst().equals("public") ? parts.subList(1, parts.size()) : parts;
+    }
+
+    private static List<String> withoutAnySchema(List<String> parts) {
+        return CatalogBinder.VIEW_SCHEMAS.contains(parts.getFirst())
+                ? parts.subList(1, parts.size())
+                : withoutSchema(parts);
     }
 
     private Optional<List<Field>> table(String name) {

@@ -115,7 +115,9 @@ FUNCTION to_regclass(name1) AS
 SELECT CASE WHEN name1 IN ('pg_class', 'pg_catalog.pg_class') THEN 1259 ELSE (
     SELECT min(oid) FROM cutline.indices
     WHERE replace(name1, '"', '') IN (index_name, 'public.' || index_name)) END;
-FUNCTION regclassout(oid1) AS SELECT coalesce((SELECT index_name FROM cutline.indices WHERE oid = oid1), oid1::text);
+FUNCTION regclassout(oid1) AS
+SELECT CASE WHEN oid1 = 1259 THEN 'pg_class'
+            ELSE coalesce((SELECT index_name FROM cutline.indices WHERE oid = oid1), oid1::text) END;
 FUNCTION to_regtype(name1) AS SELECT (SELECT oid FROM cutline_private.types WHERE name1 IN (typname, data_type));
 FUNCTION regtypeout(oid1) AS SELECT coalesce(format_type(oid1, NULL), oid1::text);
 FUNCTION to_regnamespace(name1) AS SELECT (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = name1);

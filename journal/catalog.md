@@ -1,0 +1,54 @@
+# The system catalog
+
+psql's `\d` and JDBC's `getColumns` are SQL against PostgreSQL's catalog. We logged what psql 15 and pgjdbc 42.7.15 send to
+a real PostgreSQL. `\d orders` is eight queries, five of them about things that Cutline never has. They use regular
+expressions, `regclass`, arrays, `string_agg` and a table function, and `getColumns` uses a window function.
+
+Only the design below was built. Recognising each query by its text would have been less code, but breaks with each version
+of a client, and gives a user nothing to query.
+
+## Rows in the plan
+
+Four base tables (`session/NodeTables`) are read when a statement is bound, and become `VALUES`. PostgreSQL's tables and
+functions are SQL over them (`catalog.sql`), expanded by the binder. So the engine has not changed, and a catalog query needs
+no cut. With two nodes of three killed, `\dt` still answered and `cutline.cuts` named the silent shards, while a count of
+`orders` was refused as stale.
+
+Such a plan holds one caller's rows at one moment. It never enters the plan cache, and a prepared statement is planned again at
+each run. Letting it into the cache shows one user another's indices, which `CatalogRowsTest` catches.
+
+## What we would not build for it
+
+- **Arrays.** The queries that use them read empty tables, or guard them with an `OR`. In a query of the catalog an array,
+  or a scalar subquery that the parser refuses, therefore becomes an expression that fails when a row reaches it. Making it
+  NULL would have been a wrong answer on a table with rows. Its operands are still bound, since one may be an aggregate,
+  which gives a row even of an empty table. It was first typed as text or boolean; `getPrimaryKeys` compares one with a
+  number, so it now takes its type from its use.
+- **A window operator.** `row_number()` is a subquery that counts the rows up to this one, and fails on a tie. That is
+  quadratic in a table's fields, so it is refused over indices.
+- **A `regclass` type.** It is an integer, given its name only where the cast is selected or cast to text.
+
+Regular expressions use RE2/J, since a backtracking matcher would let one pattern hold a core for hours. What the two dialects
+read differently is refused: `\b` is a backspace to PostgreSQL.
+
+## Cost
+
+On a busy shared machine, with 200 indices of 50 fields and one of 900, at the third run:
+
+| `getColumns` of | time |
+| --- | ---: |
+| 50 fields | 68 ms |
+| 900 fields | 465 ms |
+| all 10,900 | 980 ms |
+
+Every field of every index is put in the plan, even to describe one. Thousands of indices would want the filter applied first.
+
+Planning an ordinary join with three function calls, in three JVMs each, took 98, 138 and 133 µs of CPU before and 142, 90
+and 121 after. No difference shows through that noise. A hit in the plan cache gains one test of a boolean.
+
+## Left
+
+- `TypeProbes` still recognises pgjdbc's three questions about `interval` by their text.
+- Casts to `real` and `char(n)`. Each needs a type of its own to be right: `real` rounds and prints otherwise, and `char(n)`
+  ignores its padding in comparisons. An alias for `double precision` or `text` would give wrong answers.
+- A subquery in `LIMIT`.
