@@ -9,8 +9,10 @@ import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CutSimulationTest {
     private static final Duration FAULTY = Duration.ofSeconds(12);
     private static final Duration RECOVERY = Duration.ofSeconds(5);
+    private static final List<CutWorld.Shape> SHAPES = List.of(CutWorld.Shape.FLAT, CutWorld.Shape.DEEP);
 
     @Test
     void noCutIsTornOrBackwardsOrStalerThanItSays() {
@@ -37,19 +40,39 @@ class CutSimulationTest {
                         .isEmpty());
     }
 
-    @ParameterizedTest
-    @CsvSource({"NO_REFUSAL_CHECK,torn", "NO_LEADERSHIP_CHECK,torn", "NEWEST_READERS,torn", "LEDGER_FORGOTTEN,backwards"
-    })
-    void catchesAPlantedBug(CutWorld.Bug bug, String symptom) {
-        for (CutWorld.Shape shape : List.of(CutWorld.Shape.FLAT, CutWorld.Shape.DEEP)) {
-            long caught = LongStream.range(0, 100)
-                    .parallel()
-                    .filter(seed -> new Story(seed, bug, shape)
-                            .run().stream().anyMatch(violation -> violation.startsWith(symptom)))
-                    .count();
-            System.out.println(bug + " was caught by " + caught + " of 100 seeds on " + shape.nodes() + " nodes");
-            assertThat(caught).isPositive();
+    @Test
+    void norIsAnyWhileOnlyADeposedLeaderIsHeard() {
+        for (CutWorld.Shape shape : SHAPES) {
+            Seeds.run(100, 500, seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape).runWithHiddenLeader())
+                    .isEmpty());
+            long caught = caught(seed -> new Story(seed, CutWorld.Bug.NO_LEADERSHIP_CHECK, shape).runWithHiddenLeader(), "torn");
+            System.out.println("A hidden leader tore " + caught + " of 100 seeds on " + shape.nodes() + " nodes, unchecked");
+            assertThat(caught).isGreaterThanOrEqualTo(80);
         }
+    }
+
+    /** The least counts are well under today's. They are there to show when the stories have gone blind. */
+    @ParameterizedTest
+    @CsvSource({
+        "NO_REFUSAL_CHECK,torn,10",
+        "NO_LEADERSHIP_CHECK,torn,30",
+        "NEWEST_READERS,torn,80",
+        "LEDGER_FORGOTTEN,backwards,70"
+    })
+    void catchesAPlantedBug(CutWorld.Bug bug, String symptom, int least) {
+        for (CutWorld.Shape shape : SHAPES) {
+            long caught = caught(seed -> new Story(seed, bug, shape).run(), symptom);
+            System.out.println(bug + " was caught by " + caught + " of 100 seeds on " + shape.nodes() + " nodes");
+            assertThat(caught).isGreaterThanOrEqualTo(least);
+        }
+    }
+
+    /** How many of 100 seeds show the symptom. */
+    private static long caught(LongFunction<List<String>> story, String symptom) {
+        return LongStream.range(0, 100)
+                .parallel()
+                .filter(seed -> story.apply(seed).stream().anyMatch(violation -> violation.startsWith(symptom)))
+                .count();
     }
 
     /** One seed: writes and queries through a storm of faults, then calm, in which cuts must resume. */
@@ -76,15 +99,43 @@ class CutSimulationTest {
                 sim.after(upTo(FAULTY.minusSeconds(3)), this::upsetAClock);
             }
             sim.run(FAULTY);
+            return recover();
+        }
+
+        /** A leader is replaced without hearing of it, by one that takes writes but reaches only its voter. */
+        List<String> runWithHiddenLeader() {
+            world.keepWriting();
+            world.every(Duration.ofMillis(60), this::query);
+            sim.run(Duration.ofSeconds(1).plus(upTo(Duration.ofSeconds(1))));
+            ModelLog<?> log = world.groups.get(1).log();
+            // Hiding a node that leads another group would only stop the cuts.
+            List<String> followers = new ArrayList<>(log.members().subList(1, 3));
+            followers.sort(Comparator.comparing(this::ledAtFirst));
+            String successor = followers.getFirst();
+            String voter = followers.getLast();
+            world.nodes.stream()
+                    .filter(node -> !node.equals(successor) && !node.equals(voter))
+                    .forEach(node -> sim.network().block(successor, node));
+            log.elect(successor, voter);
+            sim.run(Duration.ofSeconds(2));
+            return recover();
+        }
+
+        private boolean ledAtFirst(String node) {
+            return world.logs().stream().anyMatch(log -> log.members().getFirst().equals(node));
+        }
+
+        private List<String> recover() {
             calm();
             sim.run(RECOVERY);
             List<CompletableFuture<CutLease>> after = world.nodes.stream()
                     .map(node -> world.cuts(node).acquire(world.wanted(false, "a", "b")))
                     .toList();
+            List<String> violations = new ArrayList<>(judge.violations());
             if (!after.stream().allMatch(lease -> lease.isDone() && lease.join().ageMillis() < 1500)) {
-                return List.of("stuck: some node has no fresh cut 5 s after the faults ended");
+                violations.add("stuck: some node has no fresh cut 5 s after the faults ended");
             }
-            return judge.violations();
+            return violations;
         }
 
         private void query() {
