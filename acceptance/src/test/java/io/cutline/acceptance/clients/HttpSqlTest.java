@@ -96,6 +96,8 @@ class HttpSqlTest {
             400 | {"query": "SELECT n FROM parts WHERE n = $1"}
             400 | {"query": "SELECT n FROM parts WHERE n = $1", "params": ["x"]}
             400 | {"query": "SELECT $1", "params": [1e999999999]}
+            400 | {"query": "SELECT n FROM parts WHERE maker = $1", "params": ["\\ud800"]}
+            400 | {"query": "SELECT n FROM parts WHERE maker = '\\ud800'"}
             400 | {"query": "SELECT 1", "freshness": "stale"}
             400 | {"query": 1}
             400 | {"query":

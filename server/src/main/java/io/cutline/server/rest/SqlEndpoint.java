@@ -18,6 +18,7 @@ import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.parse.SqlException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -80,7 +81,7 @@ public final class SqlEndpoint {
         }
         List<JsonNode> params = body.path("params").valueStream().toList();
         Prepared statement = session.prepare(
-                body.get("query").asText(),
+                text(body.get("query")),
                 params.stream().map(SqlEndpoint::literalType).toList());
         List<Type> types = statement.parameterTypes();
         if (types.size() != params.size()) {
@@ -90,7 +91,7 @@ public final class SqlEndpoint {
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
                         ? null
-                        : TextFormat.parse(types.get(i), params.get(i).asText()))
+                        : TextFormat.parse(types.get(i), text(params.get(i))))
                 .toList();
         try (Result result = session.execute(statement, values)) {
             if (result instanceof CopyResult) {
@@ -98,6 +99,15 @@ public final class SqlEndpoint {
             }
             ResultJson.write(json, result, body.path("explain_cut").asBoolean());
         }
+    }
+
+    /** An escape can spell half a surrogate pair, which would reach other nodes as a question mark, and match one. */
+    private static String text(JsonNode value) {
+        String text = value.asText();
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+            throw ErrorCode.INVALID_ENCODING.error("a string holds half of a surrogate pair");
+        }
+        return text;
     }
 
     /** A parameter is typed as a literal would be, so a string or a null takes its type from where it stands. */
