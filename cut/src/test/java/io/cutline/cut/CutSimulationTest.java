@@ -43,10 +43,15 @@ class CutSimulationTest {
     @Test
     void norIsAnyWhileOnlyADeposedLeaderIsHeard() {
         for (CutWorld.Shape shape : SHAPES) {
-            Seeds.run(100, 500, seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape).runWithHiddenLeader())
-                    .isEmpty());
-            long caught = caught(seed -> new Story(seed, CutWorld.Bug.NO_LEADERSHIP_CHECK, shape).runWithHiddenLeader(), "torn");
-            System.out.println("A hidden leader tore " + caught + " of 100 seeds on " + shape.nodes() + " nodes, unchecked");
+            Seeds.run(
+                    100,
+                    500,
+                    seed -> assertThat(new Story(seed, CutWorld.Bug.NONE, shape).runWithHiddenLeader())
+                            .isEmpty());
+            long caught = caught(
+                    seed -> new Story(seed, CutWorld.Bug.NO_LEADERSHIP_CHECK, shape).runWithHiddenLeader(), "torn");
+            System.out.println(
+                    "A hidden leader tore " + caught + " of 100 seeds on " + shape.nodes() + " nodes, unchecked");
             assertThat(caught).isGreaterThanOrEqualTo(80);
         }
     }
@@ -122,7 +127,8 @@ class CutSimulationTest {
         }
 
         private boolean ledAtFirst(String node) {
-            return world.logs().stream().anyMatch(log -> log.members().getFirst().equals(node));
+            return world.logs().stream()
+                    .anyMatch(log -> log.members().getFirst().equals(node));
         }
 
         private List<String> recover() {

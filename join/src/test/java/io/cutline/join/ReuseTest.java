@@ -233,6 +233,25 @@ class ReuseTest {
         assertThat(cluster.gauge("cutline.reuse.memory")).isZero();
     }
 
+    /** The query needs only the last few orders, and its kept answer a count of ten billion pairs. */
+    @Test
+    void aBuildThatTakesFarLongerThanItsQueryIsGivenUp() throws IOException {
+        cluster = new TestCluster(folder, TestCluster.SETTINGS, new ReuseSettings(1 << 30, 4, false));
+        create("orders", 100_000);
+        Plan orders = Plans.scan("orders", 1_000_000);
+        Expr less = Exprs.compare(Op.LT, new Expr.Ref(1, Type.INTEGER), new Expr.Ref(3, Type.INTEGER));
+        Plan highest = new Plan.Aggregate(
+                new Plan.Join(Plan.Join.Kind.INNER, orders, orders, List.of(), less),
+                List.of(),
+                List.of(new AggregateCall(AggregateCall.Kind.MAX, Type.INTEGER, List.of(3), false, -1)));
+        ask(highest);
+        try (Execution again = cluster.repeat(ASKER, highest, List.of(), cluster.cut())) {
+            assertThat(TestCluster.rows(again)).containsExactly(List.of(99_999L));
+            assertThat(again.analysis()).anyMatch(line -> line.endsWith("takes far longer than running it"));
+        }
+        assertThat(cluster.gauge("cutline.reuse.memory")).isZero();
+    }
+
     private record Ran(List<List<Object>> rows, Execution.Stats stats) {}
 
     private static Ran run(Execution execution) {

@@ -28,6 +28,11 @@ final class Entry {
     /** What patches have saved, or lost, counts up to this many ordinary runs. */
     private static final int CREDIT_IN_RUNS = 4;
 
+    /** A query may stop early where a build cannot, so a build gets only this long and the time of some ordinary runs. */
+    private static final Duration LEAST_BUILD_TIME = Duration.ofSeconds(3);
+
+    private static final int BUILD_TIME_IN_RUNS = 4;
+
     private record Kept(Answer answer, Memory memory, long cutId, Map<Fragment.Target, Numbers> numbers) {}
 
     private final Owner owner;
@@ -93,6 +98,10 @@ final class Entry {
         }
         Memory memory = owner.memory.part();
         try (Work work = new Work(owner, repeat.query(), Map.of(), Long.MAX_VALUE, wanted)) {
+            if (!owner.settings.eager()) {
+                work.stopAfter(LEAST_BUILD_TIME.plusNanos(
+                        BUILD_TIME_IN_RUNS * repeat.last().tookNanos()));
+            }
             kept = new Kept(
                     new Answer(plan, work, memory), memory, repeat.query().cut().id(), numbers);
             credit = 0;

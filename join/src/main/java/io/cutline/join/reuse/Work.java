@@ -1,9 +1,11 @@
 package io.cutline.join.reuse;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
@@ -13,6 +15,7 @@ import io.cutline.join.view.Changes;
 import io.cutline.join.view.Pass;
 import io.cutline.join.worker.Fragment;
 import io.cutline.shard.ScanSpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +33,11 @@ final class Work implements Pass, AutoCloseable {
     private final Engine.Query query;
     private final Map<Fragment.Target, Numbers> old;
     private final long mostCost;
-    private final CompletableFuture<?> wanted;
+    /** Given the reason, once the work is to stop. */
+    private final CompletableFuture<CutlineException> stopped = new CompletableFuture<>();
+
     private final Memory memory;
+    private Scheduler.Timer deadline = () -> {};
     private Execution.Stats stats;
     private long cost;
     private long changes;
@@ -48,18 +54,27 @@ final class Work implements Pass, AutoCloseable {
         this.query = query;
         this.old = old;
         this.mostCost = mostCost;
-        this.wanted = wanted;
+        wanted.whenComplete((_, _) -> stop(ErrorCode.CANCELLED, "the query was cancelled"));
         memory = owner.memory.part();
         Map<String, Long> noDocuments = new TreeMap<>();
         query.indices().keySet().forEach(index -> noDocuments.put(index, 0L));
         stats = new Execution.Stats(0, noDocuments, 0, 0, 0, 0);
     }
 
+    void stopAfter(Duration time) {
+        deadline = owner.clock.schedule(
+                time, () -> stop(ErrorCode.OVERLOADED, "building its answer takes far longer than running it"));
+    }
+
+    private void stop(ErrorCode code, String reason) {
+        stopped.complete(code.error(reason));
+    }
+
     @Override
     public List<Batch> run(Plan plan) {
         runs++;
         Execution run = owner.engine.start(BoundQuery.with(query, plan));
-        wanted.whenComplete((_, _) -> run.close());
+        stopped.thenAccept(run::cancel);
         List<Batch> rows = drain(run, batch -> handle(batch.rows()));
         spend(Costs.of(run.stats(), 1));
         return rows;
@@ -114,8 +129,8 @@ final class Work implements Pass, AutoCloseable {
 
     @Override
     public void handle(long rows) {
-        if (wanted.isDone()) {
-            throw ErrorCode.CANCELLED.error("the query was cancelled");
+        if (stopped.isDone()) {
+            throw stopped.join();
         }
         spend(Costs.PER_ROW_HANDLED * rows);
         memory.add(BYTES_PER_ROW * rows);
@@ -142,6 +157,7 @@ final class Work implements Pass, AutoCloseable {
 
     @Override
     public void close() {
+        deadline.cancel();
         memory.close();
     }
 }

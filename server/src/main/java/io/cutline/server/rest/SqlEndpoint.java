@@ -89,9 +89,7 @@ public final class SqlEndpoint {
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
         List<Object> values = IntStream.range(0, params.size())
-                .mapToObj(i -> params.get(i).isNull()
-                        ? null
-                        : TextFormat.parse(types.get(i), text(params.get(i))))
+                .mapToObj(i -> params.get(i).isNull() ? null : TextFormat.parse(types.get(i), text(params.get(i))))
                 .toList();
         try (Result result = session.execute(statement, values)) {
             if (result instanceof CopyResult) {
