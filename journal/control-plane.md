@@ -46,6 +46,8 @@ It catches a relay that passes on only the start of its bracket in 44 of 500 see
 | each shard's newest reader | 100 | 100 |
 | a new assembler ignores the last one's cuts | 96 | 96 |
 
+The second row was low through [a fault of the test](cut.md), and is now 58 and 57.
+
 It found a bug of mine. A relay that was taken back dated cuts by the readings of its last turn, so a new cut
 looked 10 s old. Dropping old readings sooner cured the first seeds, but not one that failed once there were deputies. Now no cut is dated before an earlier one.
 Seeds 4246 and 4870 then showed the same for a cut that arrived twice, the second time by a new route. It keeps the better date.

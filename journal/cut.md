@@ -68,15 +68,18 @@ second, and the lease lapses 20 s after it stops.
 one-way and two-way partitions, loss, delay, forced elections, and clocks that drift, stall and jump. It judges each
 cut against true time. No seed fails. Of 100 seeds, this many catch each planted bug:
 
-| planted bug | seeds that catch it |
-| --- | --- |
-| the leader does not check what it revealed | 27 |
-| the leader does not confirm that it leads | 87 |
-| each shard's newest reader | 100 |
-| a new assembler ignores the last one's cuts | 93 |
+| planted bug | first version | now | now, through relays |
+| --- | --- | --- | --- |
+| the leader does not check what it revealed | 27 | 24 | 39 |
+| the leader does not confirm that it leads | 87 | 58 | 57 |
+| each shard's newest reader | 100 | 100 | 100 |
+| a new assembler ignores the last one's cuts | 93 | 98 | 94 |
 
-Those counts are from the first version. The second has since fallen to about 3, probably because the ledger's later check for lost
-writes stops such a run before it tears. [Relaying](control-plane.md#cuts) has the present counts.
+For a while the second was caught by only 2 to 5 seeds, and the test, which asked for one, did not say so. The ledger's later check
+for lost writes takes a deposed leader's old numbers for a loss and stops the index's cuts, and a run that ended stuck reported only that,
+without judging its cuts. Of the 100 flat runs, 53 were torn and stuck, 5 torn, 31 stuck but not torn, and 11 clean. So the test would still have
+failed on the bug, but under another name. Now every run is judged, and each count has a floor. A further story hides the new leader
+from all but its voter, so that only the deposed one is heard. It tears all 100 seeds without the check, flat and through relays, and none with it.
 
 ## What it rests on
 

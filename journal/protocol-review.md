@@ -149,6 +149,58 @@ second bad disk. Keeping the damaged copy until a peer had caught up would narro
 | A sort bound from an abandoned request drops rows | The better rows exist at the cut, and whoever takes over their shards delivers them. |
 | The transport delivers a request twice | It never resends, and a broken connection fails its calls. |
 
+## Reuse, shortlists, trees and relays
+
+The later protocols were attacked in the same way, again by someone who had written none of them. Two things were found, each
+first on real nodes, and each has a test that was seen to fail before the fix.
+
+| history | harm | test |
+| --- | --- | --- |
+| A query that stops early is repeated: `SELECT max(a.n) FROM o a JOIN o b ON a.m < b.m`, on 100,000 rows. | It takes 0.35 s from a shortlist. Its kept answer also counts every pair, and a build had no limit, so the second and third askings ran into `statement_timeout`. | `ReuseTest.aBuildThatTakes…` |
+| A query or parameter sent as JSON spells half a surrogate pair. | It became `?` on the wire and in the key of kept answers. Of 24 rows that held `?`, it matched 17, and then all 24. This is older than reuse. | `HttpSqlTest.errorsHave…` |
+
+A build now gets 3 s and the time of four ordinary runs. A limit on its cost would not do, since workers report nothing of the pairs that they try.
+Having the asker stop waiting is what once kept a cluster overloaded. The price is that such a query is 3 s slower at each try. Tries grow rarer, but
+start afresh after 90 s without an asking. The limit was not tried on `large` or under overload, where it may put off a build that would have paid.
+
+Two runs found nothing. The random plans and the random repeats passed with `-Dplans=1500` and new seeds. And for five minutes four nodes, with eager reuse,
+relays and divided joins forced on, took overwrites and deletes through seven kills, three pauses, a new mapping and a recreated index. Nineteen forms of query, some
+asked only every 50 s, were compared with the cache on and off at the same numbers. All 1,145 pairs of answers were equal, 883 of them from kept answers, and the 71 errors
+were the same both ways. That compares the engine with itself. The rest are arguments:
+
+| attack | why it fails |
+| --- | --- |
+| A merge, a restart or another copy has dropped rows that a patch needs | The scan of changes refuses a start below the floor, and reads the floor after it has fixed its parts. |
+| Two plans share a hash, or `1` meets `1.0` | The hash only decides whether to ask. The key is the encoded plan, with typed constants, `now()`, and each index's UUID and epoch. |
+| A setting changes an answer | The only time zone is UTC, and a query that says how keys travel is not reused. |
+| A field is mapped after its documents were written | Changes are read from the same columns as scans, and never from the source. |
+| A cancelled look-up reads as an empty one | A closed run throws, and any failure drops the kept answer. |
+| A row that has gone divides by zero in a patch | The answer is dropped, and the ordinary run decides. |
+| A row that ties with the last spare one vanishes | Only rows that are held are taken away, and too few cause a reload. |
+| A kept answer reaches someone without the right | The asker plans the query against the indices that its user may read, before it asks. |
+| A shortlist's second try joins a table left from the first | A table is dropped when the flow that probes it ends, and only flows below that one can fill it. |
+| A row left off a shortlist ties with its last | Only rows strictly before that one count. |
+| A stint resumes on a node that orders the keys differently | A share that can resume sends only filters, so its cursors name no batch. |
+| Two ranges in one request each take the other's cursors | Each range has a request of its own. |
+| A dictionary grows after places were looked up | Places are resolved again for each run of rows. |
+| A reader older than a projection's settled bits, or of some lanes only | It falls back on the bits as sorted, and on each added row's origin. |
+| An early aggregate meets the NULLs of an outer join, or an `OR` gives a pair twice | Only plain columns go first there, and each arm excludes the earlier ones, NULL counting as false. |
+| A paused relay delivers a write long after its resend | It names one term, and a leader whose memory does not reach back to it refuses. |
+| A relay restarts between a probe and a question | Its clock has a new id, so it asks nobody below. |
+| A delta is applied to another state | It names the version and checksum, and is applied to the state that the poll was sent with. |
+| A direct write to a socket overtakes a queued one, or a call's timeout is missed | The first is made only when nothing is queued, under the same lock. The timer is dropped before the calls are gone through. |
+
+One doubt was not tested. A candidate that wins the tie at the pre-vote holds its own back for as long as it stands. If it can answer its rival but not call it, and
+the third copy is down, nobody is elected. That takes two faults, so it breaks no promise.
+
+Three tests that their authors had changed were checked too.
+
+- `SharingTest` went from 4 MB to 768 kB, because replies are now measured encoded, and at 4 MB none is too large. It is as strict: it still fails if the size check is taken out.
+  Its one failure at that size was a real bug in spilling (bcbcf68).
+- `BigJoinsTest` turned the cache off. It is as strict: that is the path that it always tested, and its assertions are unchanged.
+- `RelayTest` went from under 385 requests to at most 22 more than an undisturbed twin, now 388. That is tighter on what a fault costs, but
+  no longer bounded the healthy scan. The twin must now stay under 385.
+
 ## The known traps, and their tests
 
 | trap | test |

@@ -106,6 +106,8 @@ Of 16 planted bugs the tests first caught 12. Three survivors have tests now, wh
 shard, a row that ties with the last spare one, and a stretch that runs past the query's cut. The fourth was no bug. It dropped a change whose
 partner arrived in the same patch, and the fetch for the new partner found it anyway, so that code is gone.
 
+A later [review](protocol-review.md#reuse-shortlists-trees-and-relays) found that a build could outlast its query's timeout. Builds now have a time limit.
+
 ## What is left
 
 - A window that slides with `now()` is a new query each time. So is any other change of a constant.

@@ -93,6 +93,7 @@ class RelayTest {
         SimulatedScans undisturbed = warm(1000, Branching.DEFAULT);
         undisturbed.load(1, Duration.ofMillis(2));
         exact(undisturbed, SHARDS);
+        assertThat(workerRequests(undisturbed)).isLessThan(385);
         int groupsInRange = 22;
         for (Consumer<SimNode> fault : List.<Consumer<SimNode>>of(SimNode::crash, SimNode::pause)) {
             SimulatedScans scans = warm(1000, Branching.DEFAULT);
