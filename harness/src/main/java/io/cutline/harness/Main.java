@@ -3,11 +3,14 @@ package io.cutline.harness;
 import io.cutline.harness.bench.BenchCommand;
 import io.cutline.harness.check.CheckCommand;
 import io.cutline.harness.demo.DemoCommand;
+import io.cutline.harness.files.BackupCommand;
 import io.cutline.harness.files.LoadCommand;
+import io.cutline.harness.files.RestoreCommand;
 import io.cutline.harness.workload.Share;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.sql.SQLException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -20,7 +23,14 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class, LoadCommand.class})
+        subcommands = {
+            BenchCommand.class,
+            CheckCommand.class,
+            DemoCommand.class,
+            LoadCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class
+        })
 public final class Main {
     private static final int FAILED = 4;
 
@@ -53,6 +63,7 @@ public final class Main {
         }
         if (cause instanceof IllegalStateException
                 || cause instanceof IOException
+                || cause instanceof SQLException
                 || cause instanceof UncheckedIOException) {
             boolean bareFileName = cause instanceof FileSystemException;
             System.err.println("cutline: " + (bareFileName ? cause.toString() : cause.getMessage()));

@@ -8,6 +8,9 @@ public record Column(String name, Type type) {
     public static final Column SHARD = new Column("_shard", Type.INTEGER);
     public static final Column SEQ_NO = new Column("_seq_no", Type.BIGINT);
 
+    /** The whole document, as the JSON that was stored. */
+    public static final Column SOURCE = new Column("_source", Type.TEXT);
+
     /** The columns that every index has, and that {@code *} leaves out. */
-    public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO);
+    public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO, SOURCE);
 }

@@ -35,7 +35,7 @@ public final class LoadCommand implements Callable<Integer> {
     Path file;
 
     @Option(names = "--http", split = ",", paramLabel = "HOST:PORT", description = "One or more nodes.")
-    List<String> http = List.of("127.0.0.1:9240");
+    List<String> http = List.of(NodeOptions.USUAL_HTTP);
 
     @Option(names = "--id", paramLabel = "FIELD", description = "Takes each document's id from this field.")
     String idField;

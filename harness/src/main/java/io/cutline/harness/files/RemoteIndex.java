@@ -14,7 +14,7 @@ import java.util.Optional;
 record RemoteIndex(RestClient rest, String name) {
     private static final int NOT_FOUND = 404;
 
-    /** @param types by dotted name, in the order of the columns */
+    /** @param types by dotted name */
     record Description(JsonNode settings, Map<String, String> types) {}
 
     Optional<Description> describe() {
@@ -53,6 +53,10 @@ record RemoteIndex(RestClient rest, String name) {
 
     void create(ObjectNode definition) {
         rest.put(path(), definition.toString()).require();
+    }
+
+    void addFields(Map<String, String> types) {
+        rest.put(path() + "/_mapping", mapping(types).toString()).require();
     }
 
     /** Whether the document with that id has that source. */

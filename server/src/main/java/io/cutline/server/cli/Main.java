@@ -16,6 +16,8 @@ import picocli.CommandLine.Option;
         footer = {
             "  demo     Starts a cluster with sample data, and runs the example join.",
             "  load     Loads an NDJSON or CSV file into an index.",
+            "  backup   Copies indices, at one cut, to a folder.",
+            "  restore  Creates indices from a backup, and checks them.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
             "  build    Builds now, and not at the next command.",

@@ -59,6 +59,9 @@ public final class Change {
         if (column.equals(Column.ID)) {
             return added.id();
         }
+        if (column.equals(Column.SOURCE)) {
+            return added.source().utf8ToString();
+        }
         if (column.equals(Column.SEQ_NO) || column.equals(Column.SHARD)) {
             return column.equals(Column.SEQ_NO) ? seqNo : shard;
         }

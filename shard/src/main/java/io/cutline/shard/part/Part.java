@@ -33,7 +33,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
 
     public abstract byte[] source(int row) throws IOException;
 
-    /** Reads {@code _id} or a text or keyword field for some rows, which rise, into {@code into} from {@code offset}. */
+    /** Reads {@code _id}, {@code _source} or a text or keyword field for some rows, which rise, into {@code into} from {@code offset}. */
     public abstract void readText(String column, int[] rows, int count, Object[] into, int offset) throws IOException;
 
     /** Whether the column has an inverted index: {@code _id} by its whole value, or a text field by its words. */
@@ -54,7 +54,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
             }
             return true;
         }
-        return !hasTerms(column.name()) && loadField(column, rows, into);
+        return !column.equals(Column.SOURCE) && !hasTerms(column.name()) && loadField(column, rows, into);
     }
 
     public final Supersessions supersessions() {

@@ -132,7 +132,7 @@ public final class Segment extends Part {
     @Override
     public void readText(String column, int[] picked, int count, Object[] into, int offset) throws IOException {
         String name = SegmentLayout.nameOf(column);
-        if (hasTerms(column)) {
+        if (isStoredByRow(column)) {
             BinaryDocValues values = reader.getBinaryDocValues(name);
             for (int i = 0; i < count; i++) {
                 into[offset + i] =
@@ -150,7 +150,7 @@ public final class Segment extends Part {
 
     /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword. */
     public Optional<Bits> testKeywords(String column, Predicate<String> passes) throws IOException {
-        if (hasTerms(column)) {
+        if (isStoredByRow(column)) {
             return Optional.empty();
         }
         SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column));
@@ -171,6 +171,10 @@ public final class Segment extends Part {
 
     @Override
     public boolean hasTerms(String column) {
+        return !column.equals(SegmentLayout.SOURCE) && isStoredByRow(column);
+    }
+
+    private boolean isStoredByRow(String column) {
         FieldInfo field = reader.getFieldInfos().fieldInfo(SegmentLayout.nameOf(column));
         return field != null && field.getDocValuesType() == DocValuesType.BINARY;
     }

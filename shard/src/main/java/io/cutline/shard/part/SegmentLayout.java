@@ -27,7 +27,7 @@ public final class SegmentLayout {
     static final String SEQ_NO = Column.SEQ_NO.name();
     static final String TERM = "_primary_term";
     static final String VERSION = "_version";
-    static final String SOURCE = "_source";
+    static final String SOURCE = Column.SOURCE.name();
     static final String DELETED_AT = "_deleted_at";
 
     /** Rows, which lack a time of deletion, come first and in sequence order. Tombstones follow, oldest first. */
@@ -54,7 +54,7 @@ public final class SegmentLayout {
 
     /** A column's name in Lucene. The prefix keeps a user's fields apart from ours. */
     static String nameOf(String column) {
-        return column.equals(ID) ? ID : "f." + column;
+        return column.equals(ID) || column.equals(SOURCE) ? column : "f." + column;
     }
 
     List<IndexableField> fields(Document document) {

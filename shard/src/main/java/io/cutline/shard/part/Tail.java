@@ -174,6 +174,9 @@ public final class Tail extends Part {
     /** The column's value by row, for the rows there are now. */
     private IntFunction<Object> values(String column) {
         Document[] known = documents;
+        if (column.equals(Column.SOURCE.name())) {
+            return row -> known[row].source().utf8ToString();
+        }
         int position = Document.position(mapping, column);
         return isId(column) ? row -> known[row].id() : row -> known[row].value(position);
     }

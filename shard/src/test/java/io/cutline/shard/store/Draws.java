@@ -33,7 +33,8 @@ final class Draws {
             new Mapping.Field("flag", FieldType.BOOLEAN),
             new Mapping.Field("unique", FieldType.KEYWORD)));
     static final List<Column> COLUMNS = Stream.concat(
-                    Column.HIDDEN.stream(), MAPPING.fields().stream().map(Mapping.Field::column))
+                    Stream.of(Column.ID, Column.SHARD, Column.SEQ_NO),
+                    MAPPING.fields().stream().map(Mapping.Field::column))
             .toList();
 
     private static final List<Long> EDGES = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 1L << 31, 1L << 40);

@@ -1,0 +1,194 @@
+package io.cutline.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.harness.client.Json;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.load.Threads;
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code bin/cutline backup} from one cluster, and {@code restore} into another. */
+@ExtendWith(SharedCluster.class)
+class BackupTest {
+    private static final int CHAINS = 4;
+    private static LocalCluster fresh;
+
+    private final LocalCluster cluster;
+    private final RestClient rest;
+
+    @TempDir
+    Path dir;
+
+    BackupTest(LocalCluster cluster) {
+        this.cluster = cluster;
+        this.rest = cluster.rest(0);
+    }
+
+    @BeforeAll
+    static void start() {
+        fresh = LocalCluster.ofNodes(1).heap("768m").start();
+    }
+
+    @AfterAll
+    static void stop() {
+        fresh.close();
+    }
+
+    @Test
+    void aNewClusterGivesEqualAnswers() throws IOException {
+        rest.put("/awkward", """
+                {"settings": {"number_of_shards": 3, "number_of_replicas": 1, "max_terms_count": 99},
+                 "mappings": {"properties": {"a.x": {"type": "long"}, "Z \\"": {"type": "text"}, "a.y": {"type": "date"}}}}""").require();
+        rest.put("/bare", "{}").require();
+        rest.put("/awkward/_doc/a%2Fb%22%0A%C3%A9", "{\"a\": {\"x\": 1},\r\n \"kept\": [1.10, {\"k\": \"\\n😀\"}]}")
+                .require();
+        rest.put("/awkward/_doc/old", "{\"Z \\\"\": \"some words\", \"late\": 1}")
+                .require();
+        rest.put("/awkward/_doc/wrong", "{\"late\": \"no number\"}").require();
+        rest.put("/awkward/_doc/gone", "{}").require();
+        rest.delete("/awkward/_doc/gone").require();
+        rest.put(
+                        "/awkward/_mapping",
+                        "{\"properties\": {\"late\": {\"type\": \"long\"}, \"last\": {\"type\": \"long\"}}}")
+                .require();
+        rest.put("/awkward/_doc/new", "{\"a.y\": 5, \"late\": 2}").require();
+
+        run(cluster, "backup", "awkward", "bare", "parts", "makers").require();
+        assertThat(run(fresh, "restore").require()).contains("parts: 5,000 documents, equal to the backup");
+
+        for (String query : List.of(
+                "SELECT _id, _shard, *, replace(_source, E'\\r\\n', '  ') FROM awkward ORDER BY 1",
+                "SELECT _id, _source, * FROM parts ORDER BY 1",
+                "SELECT country, sum(price) FROM parts JOIN makers USING (maker) WHERE match(name, 'part') GROUP BY 1 ORDER BY 1",
+                "SELECT count(*) FROM bare")) {
+            assertThat(answer(fresh, query)).as(query).isEqualTo(answer(cluster, query));
+        }
+        assertThat(fresh.rest(0).get("/awkward/_doc/a%2Fb%22%0A%C3%A9").body()).contains("[1.10, {\"k\": \"\\n😀\"}]");
+        assertThat(description(fresh)).isEqualTo(description(cluster));
+        assertThat(run(fresh, "restore").output()).contains("awkward exists, so nothing was restored");
+    }
+
+    /** Each chain writes its next number to one index, and then to the other, so a cut has them equal or one apart. */
+    @Test
+    void aBackupUnderWritesIsNotTorn() throws IOException {
+        for (String index : List.of("/causes", "/effects")) {
+            rest.put(index, """
+                    {"settings": {"number_of_shards": 6},
+                     "mappings": {"properties": {"chain": {"type": "long"}, "n": {"type": "long"}}}}""").require();
+        }
+        var stop = new AtomicBoolean();
+        List<AtomicInteger> done =
+                Stream.generate(AtomicInteger::new).limit(CHAINS).toList();
+        List<CompletableFuture<Void>> chains = IntStream.range(0, CHAINS)
+                .mapToObj(chain -> Threads.start(() -> write(chain, done.get(chain), stop)))
+                .toList();
+        try {
+            await().atMost(Duration.ofMinutes(1)).until(() -> done.stream().allMatch(count -> count.get() >= 20));
+            run(cluster, "backup", "causes", "parts", "effects").require();
+        } finally {
+            stop.set(true);
+            chains.forEach(CompletableFuture::join);
+        }
+        run(fresh, "restore", "causes", "effects").require();
+
+        for (int chain = 0; chain < CHAINS; chain++) {
+            int effects = unbrokenLength("effects", chain);
+            assertThat(effects).isGreaterThanOrEqualTo(20);
+            assertThat(unbrokenLength("causes", chain)).isBetween(effects, effects + 1);
+        }
+    }
+
+    @Test
+    void whatIsNotWholeIsRefused() throws IOException, GeneralSecurityException {
+        rest.put("/fragile", "{}").require();
+        rest.put("/fragile/_doc/1", "{}").require();
+        assertThat(run(cluster, "backup", "fragile", "absent").output()).contains("there is no index absent");
+        assertThat(dir).isEmptyDirectory();
+        run(cluster, "backup", "fragile").require();
+        assertThat(run(cluster, "backup", "fragile").output()).contains("a backup goes to a new folder");
+
+        Path documents = dir.resolve("backup/fragile.0.ndjson.gz");
+        byte[] whole = Files.readAllBytes(documents);
+        Files.write(documents, Arrays.copyOf(whole, whole.length - 1));
+        assertThat(run(fresh, "restore").output()).contains("fragile.0.ndjson.gz is damaged");
+        Files.write(documents, whole);
+        forgeManifest("\"format\" : 1", "\"format\" : 2");
+        assertThat(run(fresh, "restore").output()).contains("the backup has format 2");
+        assertThat(fresh.rest(0).get("/fragile").status()).isEqualTo(404);
+
+        forgeManifest("\"format\" : 2", "\"format\" : 1");
+        forgeManifest("\"hashSum\" : -?\\d+", "\"hashSum\" : 7");
+        Program restore = run(fresh, "restore");
+        assertThat(restore.output()).contains("fragile differs from the backup");
+        assertThat(restore.exitCode()).isNotZero();
+    }
+
+    private void forgeManifest(String pattern, String replacement) throws IOException, GeneralSecurityException {
+        Path manifest = dir.resolve("backup/manifest.json");
+        Files.writeString(manifest, Files.readString(manifest).replaceFirst(pattern, replacement));
+        byte[] hash = MessageDigest.getInstance("SHA-256").digest(Files.readAllBytes(manifest));
+        Files.writeString(
+                dir.resolve("backup/SHA256SUMS"),
+                HexFormat.of().formatHex(hash) + "  manifest.json\n",
+                StandardOpenOption.APPEND);
+    }
+
+    private void write(int chain, AtomicInteger done, AtomicBoolean stop) {
+        while (!stop.get()) {
+            String document = "{\"chain\": %d, \"n\": %d}".formatted(chain, done.get() + 1);
+            rest.post("/causes/_doc", document).require();
+            rest.post("/effects/_doc", document).require();
+            done.incrementAndGet();
+        }
+    }
+
+    private static int unbrokenLength(String index, int chain) {
+        JsonNode row = answer(fresh, "SELECT count(*), max(n) FROM " + index + " WHERE chain = " + chain)
+                .at("/rows/0");
+        assertThat(row.get(0)).as("a gap in %s", index).isEqualTo(row.get(1));
+        return row.get(0).asInt();
+    }
+
+    private static JsonNode answer(LocalCluster from, String query) {
+        String body = Json.write(Map.of("query", query, "freshness", "latest"));
+        return ((ObjectNode) from.rest(0).post("/_sql", body).require()).retain("columns", "rows");
+    }
+
+    private static String description(LocalCluster from) {
+        return from.rest(0).get("/awkward").require().toString().replaceFirst("\"uuid\":\"[^\"]+\"", "");
+    }
+
+    private Program run(LocalCluster on, String command, String... indices) throws IOException {
+        Stream<String> start = Stream.of(
+                Program.HOME.resolve("bin/cutline").toString(),
+                command,
+                "--http=" + on.node(0).http(),
+                "--sql=" + on.node(0).sql(),
+                dir.resolve("backup").toString());
+        return Program.run(Map.of(), Stream.concat(start, Stream.of(indices)).toArray(String[]::new));
+    }
+}

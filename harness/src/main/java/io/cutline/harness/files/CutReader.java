@@ -1,0 +1,107 @@
+package io.cutline.harness.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.client.Cut;
+import io.cutline.harness.client.Json;
+import io.cutline.harness.client.Node;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Reads whole indices at one cut. It does so in one statement, which keeps its cut for as long as it runs, where a
+ * transaction would give it up after ten minutes.
+ */
+final class CutReader implements AutoCloseable {
+    private static final int FETCHED_TOGETHER = 1_000;
+
+    private final Connection connection;
+
+    /**
+     * @param width how many of the index's fields it takes to reach the last one that is a column of this document. A field
+     *     that was mapped after the document was written is not, whatever the source holds
+     * @param source with spaces for line breaks, which JSON allows only between tokens
+     */
+    record Document(String index, int width, String id, String source) {}
+
+    interface Sink {
+        void accept(Document document) throws IOException;
+    }
+
+    CutReader(Node node) throws SQLException {
+        connection = node.connect();
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
+            // Or the driver would gather every row in memory.
+            connection.setAutoCommit(false);
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    /** In the order in which they were mapped, which a mapping's nested JSON does not keep. */
+    List<String> columns(String index) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet none = statement.executeQuery("SELECT _id, * FROM public." + quote(index) + " LIMIT 0")) {
+            List<String> names = new ArrayList<>();
+            for (int i = 2; i <= none.getMetaData().getColumnCount(); i++) {
+                names.add(none.getMetaData().getColumnLabel(i));
+            }
+            return names;
+        }
+    }
+
+    /** Gives every document to the sink, and returns what each index held. */
+    Map<String, Fingerprint> read(Map<String, List<String>> columnsByIndex, Sink sink)
+            throws SQLException, IOException {
+        List<String> indices = List.copyOf(columnsByIndex.keySet());
+        String query = IntStream.range(0, indices.size())
+                .mapToObj(i -> select(i, indices.get(i), columnsByIndex.get(indices.get(i))))
+                .collect(Collectors.joining(" UNION ALL "));
+        Map<String, Fingerprint> contents = new HashMap<>();
+        indices.forEach(index -> contents.put(index, Fingerprint.EMPTY));
+        try (Statement statement = connection.createStatement()) {
+            statement.setFetchSize(FETCHED_TOGETHER);
+            for (ResultSet row = statement.executeQuery(query); row.next(); ) {
+                String source = row.getString(4).replace('\n', ' ').replace('\r', ' ');
+                var document = new Document(indices.get(row.getInt(1)), row.getInt(2), row.getString(3), source);
+                contents.compute(document.index(), (_, before) -> before.with(document));
+                sink.accept(document);
+            }
+        }
+        return contents;
+    }
+
+    /** The cut of the last read. */
+    JsonNode cut() throws SQLException {
+        Cut cut = Cut.last(connection);
+        return Json.MAPPER.createObjectNode().put("id", cut.id()).set("seq_no", Json.parse(cut.seqNos()));
+    }
+
+    private static String select(int number, String index, List<String> columns) {
+        StringBuilder width = new StringBuilder();
+        for (int i = columns.size(); i > 0; i--) {
+            width.append(" WHEN %s IS NOT NULL THEN %d".formatted(quote(columns.get(i - 1)), i));
+        }
+        return "SELECT %d, %s, _id, _source FROM public.%s"
+                .formatted(number, columns.isEmpty() ? "0" : "CASE" + width + " ELSE 0 END", quote(index));
+    }
+
+    private static String quote(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}
