@@ -51,4 +51,19 @@
       </exclusions>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- For bin/fuzz. Replaying past finds needs no fuzzer. -->
+    <profile>
+      <id>fuzz</id>
+      <dependencies>
+        <dependency>
+          <groupId>com.code-intelligence</groupId>
+          <artifactId>jazzer</artifactId>
+          <version>0.30.0</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

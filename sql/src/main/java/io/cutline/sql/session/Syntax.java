@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 
 /** The values that settings take. Each method gives a value's canonical form, or fails and says what it expected. */
 final class Syntax {
-    private static final Pattern DURATION = Pattern.compile(" *([0-9]{1,12}(?:\\.[0-9]{0,6})?) *(d|h|min|s|ms|) *");
+    private static final Pattern DURATION = Pattern.compile(" *([0-9]{1,12}(?:\\.[0-9]{0,6})?) *+(d|h|min|s|ms|) *");
     private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "");
     private static final long[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1_000, 1, 1};
 

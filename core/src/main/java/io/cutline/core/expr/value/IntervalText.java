@@ -18,7 +18,9 @@ import java.util.regex.Pattern;
 
 /** Intervals as text. Output is in PostgreSQL's own style. Input may also be ISO 8601 with designators. */
 final class IntervalText {
-    private static final String NUMBER = "(?:\\d+\\.?\\d*|\\.\\d+)";
+    /** Possessive, or a failure would try each way of splitting the digits of each field. */
+    private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
+
     private static final Pattern FIELD = Pattern.compile("""
             [\\s,]* (?<sign>[+-]?) \\s*
             (?: (?<hour>\\d+) : (?<minute>\\d{1,9}) (?: : (?<second>\\d{1,9}(?:\\.\\d*)?) )?

@@ -14,15 +14,17 @@ import java.util.regex.Pattern;
 
 /** Dates and timestamps as text, in PostgreSQL's ISO style. Input is year first, with an optional numeric offset. */
 final class TimeText {
+    /** Runs of blanks are possessive, or a failure would try each way of sharing one run between four places. */
     private static final Pattern INPUT = Pattern.compile("""
             (?: (?<year>\\d{4,7}) [-/] (?<month>\\d{1,2}) [-/] (?<day>\\d{1,2}) | (?<packed>\\d{8}) )
-            (?: (?:\\s+|T) (?<hour>\\d{1,2}) : (?<minute>\\d{1,2}) (?: : (?<second>\\d{1,2}(?:\\.\\d*)?) )?
-                \\s* (?<half>AM|PM)? )?
-            \\s* (?<earlyEra>BC|AD)?
-            \\s* (?: Z | UTC | GMT
+            (?: (?:\\s++|T) (?<hour>\\d{1,2}) : (?<minute>\\d{1,2}) (?: : (?<second>\\d{1,2}(?:\\.\\d*)?) )?
+                \\s*+ (?<half>AM|PM)? )?
+            \\s*+ (?<earlyEra>BC|AD)?
+            \\s*+ (?: Z | UTC | GMT
                 | (?<sign>[+-]) (?<zoneHour>\\d{1,2}) (?: :? (?<zoneMinute>\\d{2}) (?: : (?<zoneSecond>\\d{2}) )? )? )?
-            \\s* (?<era>BC|AD)?
+            \\s*+ (?<era>BC|AD)?
             """, Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
     private static final Pattern RELATIVE = Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
     private static final int MAX_LENGTH = 128;
 

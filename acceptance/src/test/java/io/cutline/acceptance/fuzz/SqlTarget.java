@@ -1,0 +1,54 @@
+package io.cutline.acceptance.fuzz;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.sql.Session;
+import io.cutline.sql.Sessions;
+import io.cutline.sql.session.SqlService;
+import java.nio.charset.StandardCharsets;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** One statement, from the lexer to its plan. It is not run, so it needs neither cuts nor an engine. */
+final class SqlTarget implements Target, Catalog {
+    private final ClusterState state = new ClusterState(
+            1,
+            Map.of(),
+            Victim.INDICES.stream()
+                    .collect(Collectors.toMap(
+                            name -> name,
+                            name -> new IndexInfo(
+                                    name,
+                                    UUID.randomUUID(),
+                                    0,
+                                    true,
+                                    IndexSettings.DEFAULT,
+                                    Victim.MAPPING,
+                                    List.of()))));
+    private final Sessions sessions =
+            new SqlService(this, null, null, new ThreadScheduler("sql"), InstantSource.system());
+
+    @Override
+    public void feed(byte[] input) {
+        try (Session session = sessions.open(Map.of())) {
+            Target.mayRefuse(() -> session.prepare(new String(input, StandardCharsets.UTF_8), List.of()));
+        }
+    }
+
+    @Override
+    public ClusterState state() {
+        return state;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> sync() {
+        return CompletableFuture.completedFuture(state);
+    }
+}
