@@ -198,7 +198,8 @@ final class DerivedCodecs {
                 },
                 in -> {
                     int size = in.readLength();
-                    List<Object> items = new ArrayList<>(size);
+                    // Lists nest, and each could claim the whole rest of the message.
+                    List<Object> items = new ArrayList<>(Math.min(size, 256));
                     for (int i = 0; i < size; i++) {
                         items.add(item.read(in));
                     }

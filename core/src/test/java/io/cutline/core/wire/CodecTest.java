@@ -3,10 +3,12 @@ package io.cutline.core.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -81,5 +83,19 @@ class CodecTest {
         WireOut out = new WireOut();
         out.writeCount(Integer.MAX_VALUE);
         assertThatThrownBy(() -> Codec.of(long[].class).decode(out.toBytes())).hasMessageContaining("past the end");
+    }
+
+    record Nest(List<Nest> inner) {}
+
+    @Test
+    void nestedListsCannotEachClaimTheRestOfTheMessage() {
+        WireOut out = new WireOut();
+        IntStream.range(0, 200).forEach(_ -> out.writeCount(500_000));
+        out.writeCount(Integer.MAX_VALUE);
+        byte[] message = Arrays.copyOf(out.toBytes(), 1 << 20);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThatThrownBy(() -> Codec.of(Nest.class).decode(message)).hasMessageContaining("past the end");
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(50L * message.length);
     }
 }
