@@ -1,16 +1,19 @@
 package io.cutline.acceptance.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 class PastFindsTest {
     private static Victim victim;
@@ -35,5 +38,12 @@ class PastFindsTest {
                     .as("%s", line)
                     .doesNotThrowAnyException();
         }
+    }
+
+    /** A change to the log's format would otherwise blind the targets without a sign. */
+    @Test
+    void anErrorInTheLogIsAFind() {
+        LoggerFactory.getLogger(PastFindsTest.class).error("planted by a test");
+        assertThatThrownBy(() -> victim.request("GET /", new byte[0])).hasMessageContaining("planted by a test");
     }
 }

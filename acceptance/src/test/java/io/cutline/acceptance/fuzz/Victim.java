@@ -135,7 +135,7 @@ final class Victim implements AutoCloseable {
             logged = log.toString(StandardCharsets.UTF_8);
             log.reset();
         }
-        if (logged.contains("ERROR io.cutline") || logged.contains("Exception in thread")) {
+        if (logged.contains("] ERROR ") || logged.contains("Exception in thread")) {
             throw new AssertionError("the node logged: " + logged);
         }
     }
