@@ -1,6 +1,7 @@
 package io.cutline.server.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
@@ -34,6 +35,8 @@ public record Request(
             return Json.asObject(Json.MAPPER.readTree(body), "the body");
         } catch (IOException e) {
             throw Json.malformed(e);
+        } catch (NumberFormatException _) {
+            throw ErrorCode.MALFORMED_JSON.error("malformed JSON: the exponent of a number is out of range");
         }
     }
 }
