@@ -89,3 +89,12 @@ again killed nodes in the middle of moves. It ended right at 151,000, with no re
 - A copy that keeps failing on a node that is up, as on a disk that stays full, is not moved elsewhere. Drain the node.
 - The time that a node has been away starts again when the metadata's leader changes.
 - Two of three disks wiped at once are rebuilt from the third, which may lack the newest writes. The epoch does not rise.
+
+## Hand-overs at bad moments
+
+The fault check killed a node while copies were moving to a new one, and a cut aged 5.3 s. The elections were over after 2.6 s, but leaders that were
+to leave their groups went on handing over, one after another, and one attempt timed out. No instant had a leader for every group. Hand-overs that can wait now
+do, until 5 s after a node is listed as down, and while any voter that is listed as up does not answer.
+
+It also showed that a stopping node got its groups back. It had handed them over and was writing its last checkpoint, which under load took longer than the 5 s
+after which a steady node is preferred again. A copy now reports that it is stopping. Only the check shows either case; neither has a test of its own.

@@ -8,9 +8,10 @@ import java.util.Optional;
  *
  * @param intact it holds the group's data, if perhaps an old state of it, and no damage has been found
  * @param running absent unless it is open
+ * @param stopping its node is shutting down
  * @param trouble why it last failed, or nothing
  */
-public record CopyReport(boolean intact, Optional<Running> running, String trouble) {
+public record CopyReport(boolean intact, Optional<Running> running, boolean stopping, String trouble) {
     /**
      * An open copy.
      *
@@ -28,8 +29,8 @@ public record CopyReport(boolean intact, Optional<Running> running, String troub
         return running.filter(Running::leads).isPresent();
     }
 
-    boolean hasSpace() {
-        return running.filter(copy -> !copy.shortOfSpace()).isPresent();
+    boolean wouldLead() {
+        return !stopping && running.filter(copy -> !copy.shortOfSpace()).isPresent();
     }
 
     /** Whether this copy is out of doubt, and holds what that leader had lately committed. */

@@ -33,7 +33,7 @@ public final class Keeper implements AutoCloseable {
     private static final int REST_PER_WORK = 50;
 
     /** What the copies of one node share. */
-    record Context(String self, MetadataClient metadata, CopyCalls peers, Semaphore opening) {}
+    record Context(String self, MetadataClient metadata, CopyCalls peers, Semaphore opening, Calm calm) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -54,7 +54,8 @@ public final class Keeper implements AutoCloseable {
 
     public Keeper(Transport transport, MetadataClient metadata, DataFolder folder, Duties duties) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
-        this.context = new Context(transport.self(), metadata, new CopyCalls(transport), new Semaphore(parallelOpens));
+        this.context = new Context(
+                transport.self(), metadata, new CopyCalls(transport), new Semaphore(parallelOpens), new Calm());
         this.folder = folder;
         this.duties = duties;
         transport.serve(CopyCalls.NODE, (_, _) -> report());
@@ -62,6 +63,7 @@ public final class Keeper implements AutoCloseable {
         transport.serve(
                 CopyCalls.FORCE,
                 (_, force) -> require(force.group()).force(force.survivors()).thenApply(_ -> Rpc.Empty.INSTANCE));
+        metadata.listen(context.calm()::see);
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(RECONCILE_EVERY, this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));

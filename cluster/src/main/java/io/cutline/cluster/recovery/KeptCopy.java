@@ -224,7 +224,7 @@ final class KeptCopy {
     CompletableFuture<CopyReport> report() {
         return open.map(copy -> copy.report().thenApply(Optional::of))
                 .orElse(CompletableFuture.completedFuture(Optional.empty()))
-                .thenApply(running -> new CopyReport(whole && !damaged, running, trouble));
+                .thenApply(running -> new CopyReport(whole && !damaged, running, retire.isDone(), trouble));
     }
 
     CompletableFuture<Void> force(List<String> survivors) {

@@ -74,7 +74,7 @@ final class Steward {
         RaftCopy.Status status = raft.status();
         try {
             if (status.role() == RaftCopy.Role.LEADER) {
-                for (String heir : caughtUp(group, group.target(), status.term()).stream()
+                for (String heir : caughtUp(group, group.target(), status.term(), report -> !report.stopping()).stream()
                         .limit(1)
                         .toList()) {
                     transfer(group, heir);
@@ -112,7 +112,11 @@ final class Steward {
             return;
         }
         if (!group.target().contains(context.self())) {
-            stepDown(group);
+            if (isGoodTimeToHandOver(group, status)) {
+                stepDown(group);
+            } else {
+                orders.rest(AFTER_FAILURE);
+            }
             return;
         }
         // Settling lets the old copies be deleted. So the new must be sound, and no later leader may have changed the
@@ -143,7 +147,7 @@ final class Steward {
 
     /** The other copies can take writes without this one, but only if one of them leads. */
     private void yieldToOneWithSpace(GroupInfo group, long term) throws InterruptedException {
-        List<String> heirs = caughtUp(group, group.target(), term, CopyReport::hasSpace);
+        List<String> heirs = caughtUp(group, group.target(), term, CopyReport::wouldLead);
         if (!heirs.isEmpty()) {
             transfer(group, heirs.getFirst());
         }
@@ -153,7 +157,7 @@ final class Steward {
     private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
         String preferred = group.target().getFirst();
         if (!context.metadata().state().isUp(preferred)
-                || caughtUp(group, List.of(preferred), term, CopyReport::hasSpace)
+                || caughtUp(group, List.of(preferred), term, CopyReport::wouldLead)
                         .isEmpty()) {
             postponeTransfer(STEADY_BEFORE_LEADING);
         }
@@ -161,10 +165,24 @@ final class Steward {
                 TRANSFER_ROUND.minusMillis(Math.floorMod(System.currentTimeMillis(), TRANSFER_ROUND.toMillis()));
         if (System.nanoTime() - transferFromNanos >= 0 && untilRound.compareTo(AFTER_FAILURE.multipliedBy(2)) <= 0) {
             orders.rest(untilRound);
-            postponeTransfer(AFTER_TRANSFER);
-            transfer(group, preferred);
+            if (isGoodTimeToHandOver(group, raft.status())) {
+                postponeTransfer(AFTER_TRANSFER);
+                transfer(group, preferred);
+            }
         }
         orders.rest(AFTER_FAILURE);
+    }
+
+    /** A node that has just failed is still listed as up for some seconds, so the voters are asked as well. */
+    private boolean isGoodTimeToHandOver(GroupInfo group, RaftCopy.Status status) throws InterruptedException {
+        List<String> others = status.members().stream()
+                .filter(node -> !node.equals(context.self())
+                        && context.metadata().state().isUp(node))
+                .toList();
+        return context.calm().holds()
+                && orders.await(context.peers().askPeers(others, group.id()), group)
+                                .size()
+                        == others.size();
     }
 
     private void postponeTransfer(Duration time) {
