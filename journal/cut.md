@@ -86,3 +86,9 @@ from all but its voter, so that only the deposed one is heard. It tears all 100 
 Between the probes on either side of an instant, at most a few seconds apart, two clocks do not part by more than 200
 parts in a million and then come together again. The simulation plants one clock fault a run, so it does not test two
 that cancel. A clock that stalls makes `age_ms` too small by the length of the stall.
+
+## `refresh=wait_for` on other nodes
+
+A writer used to wait for one cut more than its own node needed, and assume that the others had the first by then. On an overloaded machine the
+fault check found a node two cuts behind, and two queries there missed a write that had been waited for. The writer's node now asks the others
+(`Arrivals`), once for each cut that anyone waits on. That is a message to every node, which a cluster of hundreds will feel if many nodes have such writers.

@@ -37,6 +37,7 @@ public final class CutService implements Cuts {
     private final CutBoard board;
     private final Retention retention;
     private final Branches branches;
+    private final Arrivals arrivals;
     private final long clock;
     private Optional<Assembler> assembler = Optional.empty();
 
@@ -68,6 +69,7 @@ public final class CutService implements Cuts {
         this.board = new CutBoard(scheduler, catalog);
         this.retention = new Retention(transport, scheduler, catalog, shards, board, tree);
         this.branches = new Branches(transport, scheduler, catalog, tree, this::relay);
+        this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.clock = random.nextLong();
     }
 
@@ -98,6 +100,7 @@ public final class CutService implements Cuts {
             return DONE;
         });
 
+        arrivals.serve();
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(Retention.RENEW_EVERY, retention::renew);
     }
@@ -161,13 +164,13 @@ public final class CutService implements Cuts {
 
     /**
      * True when queries see every write to these indices that has been acknowledged, or false after a few seconds if
-     * cuts have stopped. It waits for one cut more than this node needs, by when the other nodes have had the first.
+     * cuts have stopped. That holds on every node that is healthy.
      */
     public CompletableFuture<Boolean> awaitVisible(List<IndexInfo> indices) {
         CompletableFuture<Boolean> visible = new CompletableFuture<>();
         Scheduler.Timer limit = scheduler.schedule(MAX_VISIBILITY_WAIT, () -> visible.complete(false));
         idOfNext(new Wanted(indices, 0, true, MAX_VISIBILITY_WAIT))
-                .thenCompose(id -> idOfNext(new Wanted(indices, id + 1, false, MAX_VISIBILITY_WAIT)))
+                .thenComposeAsync(arrivals::everywhere, scheduler)
                 .whenCompleteAsync(
                         (_, failure) -> {
                             limit.cancel();

@@ -49,6 +49,19 @@ class CutServiceTest {
     }
 
     @Test
+    void aWriteIsVisibleOnlyOnceANodeThatIsLateWithItsCutsHasItToo() {
+        Cuts.Wanted any = world.wanted(false, "a");
+        world.sim.network().block("n0", "n3");
+        world.sim.after(Duration.ofMillis(900), world.sim.network()::heal);
+        long beganNanos = world.sim.nowNanos();
+        CompletableFuture<Boolean> visible = world.cuts("n1").awaitVisible(any.indices());
+        world.sim.runUntil(visible::isDone, Duration.ofSeconds(2));
+        assertThat(visible).isCompletedWithValue(true);
+        assertThat(world.cuts("n3").acquire(any).resultNow().ageMillis())
+                .isLessThan((world.sim.nowNanos() - beganNanos) / 1_000_000);
+    }
+
+    @Test
     void aLostShardAgesItsOwnIndexAndThenFailsItByName() {
         world.node("n4").crash();
         assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(4)).cut().indices())

@@ -1,0 +1,68 @@
+package io.cutline.cut;
+
+import io.cutline.cluster.relay.Tree;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds out that a cut has reached the other nodes, for writers that wait until their writes are visible. The question goes down a
+ * tree, once for each cut however many wait. Runs only on the scheduler's thread.
+ */
+final class Arrivals {
+    /** A node that takes longer is not healthy, and must not stall writers. */
+    private static final Duration PATIENCE = Duration.ofMillis(1500);
+
+    record Question(long id, List<String> below) {}
+
+    private static final Rpc<Question, Rpc.Empty> ARRIVED =
+            Rpc.of("cut.arrived", Rpc.Lane.CONTROL, Question.class, Rpc.Empty.class);
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Catalog catalog;
+    private final CutBoard board;
+    private final Tree tree;
+    private long askedId = -1;
+    private CompletableFuture<Void> asked;
+
+    Arrivals(Transport transport, Scheduler scheduler, Catalog catalog, CutBoard board, Tree tree) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.catalog = catalog;
+        this.board = board;
+        this.tree = tree;
+    }
+
+    void serve() {
+        transport.serve(
+                ARRIVED,
+                (_, question) -> board.acquire(new Cuts.Wanted(List.of(), question.id(), false, Duration.ofDays(1)))
+                        .thenAccept(CutLease::close)
+                        .thenComposeAsync(_ -> ask(question.below(), question.id()), scheduler)
+                        .thenApply(_ -> Rpc.Empty.INSTANCE));
+    }
+
+    /** Completes when every node that is up has this cut or a later one, or has run out of time. */
+    CompletableFuture<Void> everywhere(long id) {
+        if (id > askedId) {
+            ClusterState state = catalog.state();
+            askedId = id;
+            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id);
+        }
+        return asked;
+    }
+
+    private CompletableFuture<Void> ask(List<String> nodes, long id) {
+        return CompletableFuture.allOf(tree.branches(nodes).stream()
+                        .map(branch ->
+                                transport.call(branch.head(), ARRIVED, new Question(id, branch.below()), PATIENCE))
+                        .toArray(CompletableFuture<?>[]::new))
+                .exceptionally(_ -> null);
+    }
+}
