@@ -53,12 +53,12 @@ class CutServiceTest {
         Cuts.Wanted any = world.wanted(false, "a");
         world.sim.network().block("n0", "n3");
         world.sim.after(Duration.ofMillis(900), world.sim.network()::heal);
-        long beganNanos = world.sim.nowNanos();
+        CompletableFuture<CutLease> needed = world.cuts("n1").acquire(world.wanted(true, "a"));
         CompletableFuture<Boolean> visible = world.cuts("n1").awaitVisible(any.indices());
         world.sim.runUntil(visible::isDone, Duration.ofSeconds(2));
         assertThat(visible).isCompletedWithValue(true);
-        assertThat(world.cuts("n3").acquire(any).resultNow().ageMillis())
-                .isLessThan((world.sim.nowNanos() - beganNanos) / 1_000_000);
+        assertThat(world.cuts("n3").acquire(any).resultNow().cut().id())
+                .isGreaterThanOrEqualTo(needed.resultNow().cut().id());
     }
 
     @Test
