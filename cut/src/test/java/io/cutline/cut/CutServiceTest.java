@@ -51,13 +51,13 @@ class CutServiceTest {
     @Test
     void aWriteIsVisibleOnlyOnceANodeThatIsLateWithItsCutsHasItToo() {
         Cuts.Wanted any = world.wanted(false, "a");
-        world.sim.network().block("n0", "n3");
+        world.sim.network().block("n0", "n1");
         world.sim.after(Duration.ofMillis(900), world.sim.network()::heal);
-        CompletableFuture<CutLease> needed = world.cuts("n1").acquire(world.wanted(true, "a"));
-        CompletableFuture<Boolean> visible = world.cuts("n1").awaitVisible(any.indices());
+        CompletableFuture<CutLease> needed = world.cuts("n2").acquire(world.wanted(true, "a"));
+        CompletableFuture<Boolean> visible = world.cuts("n2").awaitVisible(any.indices());
         world.sim.runUntil(visible::isDone, Duration.ofSeconds(2));
         assertThat(visible).isCompletedWithValue(true);
-        assertThat(world.cuts("n3").acquire(any).resultNow().cut().id())
+        assertThat(world.cuts("n1").acquire(any).resultNow().cut().id())
                 .isGreaterThanOrEqualTo(needed.resultNow().cut().id());
     }
 
