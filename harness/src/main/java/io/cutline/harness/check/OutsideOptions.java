@@ -38,10 +38,14 @@ final class OutsideOptions {
 
     void await(Notebook notebook, Runnable awaitRecovery) throws IOException {
         notebook.sleep(Duration.ofSeconds(seconds));
-        if (faultLog.isPresent()) {
-            FaultLog.read(faultLog.get(), notebook).forEach(period -> notebook.add(new Event.Fault(period)));
+        // The clients run until the cluster has recovered, so a fault that is still open lasts until then.
+        try {
+            awaitRecovery.run();
+        } finally {
+            if (faultLog.isPresent()) {
+                FaultLog.read(faultLog.get(), notebook).forEach(period -> notebook.add(new Event.Fault(period)));
+            }
         }
-        awaitRecovery.run();
         notebook.add(new Event.Trial(Promise.RECOVERS, "runs", 1, List.of()));
     }
 }
