@@ -101,7 +101,8 @@ final class IndexLife {
             created = create();
             if (created) {
                 statement.execute("SELECT count(*) FROM " + index);
-                noteUncovered(List.of(index + " was read in a transaction that is older, on node " + node));
+                noteUncovered(List.of("%s was read in a transaction that is older (%s)"
+                        .formatted(index, new Span(node, began, notebook.now()))));
             }
         } catch (SQLException e) {
             if (created && Reads.NOT_COVERED.equals(e.getSQLState())) {
