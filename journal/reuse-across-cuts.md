@@ -115,3 +115,8 @@ A later [review](protocol-review.md#reuse-shortlists-trees-and-relays) found tha
 - A key that comes or goes has all its rows sent to the owner. For a very popular key that costs more than a fresh run, and the answer is dropped.
 - One answer that nobody asks for holds its feed at the limit, a quarter of the budget, until it expires.
 - The constants in `Costs` are guesses, and were not fitted.
+
+## Under faults at full load
+
+One run of fa7d0c9 on the reference set-up, `standard` with 200 dashboards and the cache on, pausing and then killing the assembler for 10 s each. p99 was 20 ms
+before, 28 around the pause and 23 around the kill. The slowest light query on a sound node took 708 and 93 ms. All 35,924 answers were replayed, and were right.
