@@ -120,3 +120,7 @@ A later [review](protocol-review.md#reuse-shortlists-trees-and-relays) found tha
 
 One run of fa7d0c9 on the reference set-up, `standard` with 200 dashboards and the cache on, pausing and then killing the assembler for 10 s each. p99 was 20 ms
 before, 28 around the pause and 23 around the kill. The slowest light query on a sound node took 708 and 93 ms. All 35,924 answers were replayed, and were right.
+
+On six separate machines the fault check still saw joins wait 3.6 to 3.9 s for a silent node, which looked like the scans' timeout of 3.5 s. But a silent owner was waited for
+half as long as the query's last ordinary run, and for a dashboard that is its first, in the backlog of a cold start. That fits the 708 ms above too, where first runs took up to
+1.7 s. The wait is now at most 300 ms.

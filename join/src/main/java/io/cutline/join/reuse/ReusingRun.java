@@ -22,6 +22,9 @@ final class ReusingRun implements Execution {
     /** A silent owner is waited for this long, or for half of what the query took without it. */
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(50);
 
+    /** That time may be from a cold start or an overload long ago. */
+    private static final Duration MOST_PATIENCE = Duration.ofMillis(300);
+
     private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -109,7 +112,7 @@ final class ReusingRun implements Execution {
      * One that is given up on may finish, for the next to ask. Only cancelling the query stops it.
      */
     private Repeat.Reply ask(String owner, Repeat repeat) {
-        watch(owner, Math.max(LEAST_PATIENCE.toNanos(), repeat.last().tookNanos() / 2));
+        watch(owner, Math.clamp(repeat.last().tookNanos() / 2, LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos()));
         if (reply.state() == Future.State.SUCCESS) {
             return reply.resultNow();
         }
