@@ -38,7 +38,8 @@ and would otherwise have stopped testing scans.
 ## What it found
 
 At first `check` saw no wrong answer and no lost write. It saw four ways to be late, and a unit test run beside it lost writes.
-The last three findings came when the gaps in its own list were closed.
+Findings 6 to 8 came when the gaps in its own list were closed, and 9 to 12 when it was repeated by someone new, after relays, the tree for
+scans and security had been added.
 
 **1. Handing leaders back starved the cuts** (promise 4, seed 1: p99 of 1,562 ms on a green cluster, on a busy machine). After a
 restart each node handed back one group a second, to spare the writes. But a cut needs every group at one instant, and a
@@ -80,7 +81,27 @@ space came back. Such a copy now fails and is reopened (9af5c68). It took the `s
 needs no roll call for one full disk.
 
 **8. An answer older than `max_staleness`** (31.4 and 31.7 s with seed 66, and 30.2 s with seed 62). Since 86851cc a node that is out of touch waits 2 s for a
-fresher cut. The limit was tested as of the query's arrival, and `age_ms` was taken after the wait. This is not fixed yet.
+fresher cut. The limit was tested as of the query's arrival, and `age_ms` was taken after the wait. It is now tested when the cut is given out (2c8d44b),
+and three runs of seed 66 since then were clean.
+
+**9. Hand-overs went on during a failure** (promise 6, seed 84: a cut of 5,329 ms). A node was killed while copies were moving to a new one.
+The elections took their usual 3 s, but leaders that were to leave their groups kept handing over, outside the rounds of finding 1. One such group had
+four voters, the dead node among them, and its hand-over timed out after 1.4 s. Now a leader hands over only if its voters answer, and no node has
+gone down in the last 5 s (737fd08). Three runs then gave 2.7 to 3.2 s. That is weak evidence, since three other seeds gave 3.0 to 3.5 s without the fix.
+
+**10. A stopping node got its groups back** (seed 81, no promise broken). At SIGTERM it handed over in 0.2 s, and then lived on to its limit
+of 15 s. We first took that for a hang. Thread dumps showed its last checkpoint, of 285 shards one after another. Meanwhile it looked caught up, so its peers
+returned all six groups, and it ended as their leader: writes stalled 1.9 s, as for a kill. A stopping copy now says so (737fd08), and with seed 95 they stalled 0.4 s.
+
+**11. `refresh=wait_for` only assumed that other nodes had the cut** (seed 83, 2 answers of 3,484, for one write). It waited for one more cut on its own node. On a
+machine with a load of 25 to 60 on 8 cores, another node was further behind. It now asks every node, and gives each 1.5 s (8cba887). The same seed
+was then clean, but the better evidence is a test in `CutServiceTest` that fails with the old line put back.
+
+**12. A deleted index is read under its successor's name** (seed 94, once in 141; not fixed). A transaction read an index that was created after it
+began, where 40001 was due. A cut names indices by UUID, so the node must have taken the name for the earlier, deleted index. The record had no time
+for it, but the logs show that node cut off from the metadata's leader around then, and learning of deletions 4 to 8 s late. By hand: pause a node, delete and create the
+index through another, send the paused one `count(*)`, and resume it. In 7 tries of 8 it counted the old index's row, at a cut 3.1 s old. Asking the
+metadata before every query would rule that out, at the price of a round trip, and of all queries while the metadata has no leader. Twenty more broken links (seed 97) did not bring it back. The check's rule was left as it is, so a run with `--beside schema` can fail on this.
 
 ## What was wrong with the check
 
@@ -91,6 +112,11 @@ fresher cut. The limit was tested as of the query's arrival, and `age_ms` was ta
   system also handed to outgoing connections (there from 16,384, so `--base-port` was needed).
 - A `storm` waited for green before it undid its drain. An index that the `schema` clients make meanwhile on three nodes has two
   copies, rightly, so green never came. That wait now excuses this one problem of these indices; the wait after the drain is undone excuses none.
+- With `--http`, the log of faults was read before the wait for recovery, through which the clients go on. With seed 91 a power loss that
+  lasted until 321 s was thus closed at 290 s, and ages of 4 s at 294 s broke promise 4. The log is now read after the wait (fa7d0c9).
+- Harborline's SQL clients have no timeout. After a real power loss, three waited on connections that nobody would ever reset, and the run did not end
+  until they were reset by hand. That is not fixed.
+- Eighteen nodes, each with its own probes, are far too many for 8 cores, and six strained ones are too many. The eighteen moved to six machines.
 - Five of the eight promises had no planted bug, only doctored records, which test the judge and not the clients.
 - The planted `trust-any-disk` broke ten promises on a busy machine, but not promise 7, for which it was planted: the two
   doubtful nodes were left alone for 3 s, and had not elected a leader yet. The spell now grows with the time that they take
@@ -109,6 +135,12 @@ With seed 2, on a machine whose load was three times its cores, `empty-disk` and
 the logs show hand-overs timing out. On quiet machines the same faults gave at most 3.2 s, but that was after the first fix.
 We take it for overload, and have not shown it.
 
-In strained runs (seeds 31, 32 and 44), each of the eight faults that silence a node made the slowest join on another node take
-4.9 to 7.1 s. A kill gave 0.6 s at most, and the same faults without strain 0.1 s, but for one `partition` of five nodes (seed 45:
-3.9 s, and cuts aged 4.6 s). Our guess is that a share on a silent node is waited for, where a scan is hedged. Neither was traced.
+In strained runs (seeds 31, 32, 44 and 52), each fault that silences a node made the slowest join on another node take 4.9 to 7.1 s.
+Our guess was that a share on a silent node is waited for. Shares are now hedged, and on 2c8d44b such faults gave 0.5 s. One `partition` of five
+nodes without strain (seed 45) gave 3.9 s, and cuts aged 4.6 s.
+
+On six machines at full load with `--cache both` (seeds 81 and 95), each of seven silences made the slowest join on a sound node take 1.3 to 3.9 s. Without
+the cache, on older code, it was at most 0.7 s. The nodes' logs show many joins over 1 s, of the ordinary kinds and no export, that mostly began within
+2 s of the fault. The record does not say which had the cache on. A further client sent one aggregate five times a second with the cache and five times without,
+during seed 95, and none of those took over 0.35 s as a node fell silent; three in four of them matched no row. With the cache off (seed 98) the slowest took
+0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended.
