@@ -38,7 +38,7 @@ and would otherwise have stopped testing scans.
 ## What it found
 
 At first `check` saw no wrong answer and no lost write. It saw four ways to be late, and a unit test run beside it lost writes.
-Findings 6 to 8 came when the gaps in its own list were closed, and 9 to 12 when it was repeated by someone new, after relays, the tree for
+Findings 6 to 8 came when the gaps in its own list were closed, and 9 to 13 when it was repeated by someone new, after relays, the tree for
 scans and security had been added.
 
 **1. Handing leaders back starved the cuts** (promise 4, seed 1: p99 of 1,562 ms on a green cluster, on a busy machine). After a
@@ -103,6 +103,11 @@ for it, but the logs show that node cut off from the metadata's leader around th
 index through another, send the paused one `count(*)`, and resume it. In 7 tries of 8 it counted the old index's row, at a cut 3.1 s old. Asking the
 metadata before every query would rule that out, at the price of a round trip, and of all queries while the metadata has no leader. Twenty more broken links (seed 97) did not bring it back. The check's rule was left as it is, so a run with `--beside schema` can fail on this.
 
+**13. Repeated queries waited seconds for a silent owner** (seeds 81 and 95 on six machines at full load, no promise broken). Each of seven silences made the slowest join on a
+sound node take 1.3 to 3.9 s. The record does not say which joins had the cache on, and a further client that we started after the cold start saw at most 0.35 s as a node fell silent. With the
+cache off (seed 98) the slowest took 0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended. [reuse-across-cuts.md](reuse-across-cuts.md) has the cause. After the fix (48f5ef8),
+three silences in one shorter run of seed 95 gave 587, 372 and 468 ms.
+
 ## What was wrong with the check
 
 - When a cluster did not recover, the record was judged while writes were still under way. With seed 62 a `GET` and a query had
@@ -138,9 +143,3 @@ We take it for overload, and have not shown it.
 In strained runs (seeds 31, 32, 44 and 52), each fault that silences a node made the slowest join on another node take 4.9 to 7.1 s.
 Our guess was that a share on a silent node is waited for. Shares are now hedged, and on 2c8d44b such faults gave 0.5 s. One `partition` of five
 nodes without strain (seed 45) gave 3.9 s, and cuts aged 4.6 s.
-
-On six machines at full load with `--cache both` (seeds 81 and 95), each of seven silences made the slowest join on a sound node take 1.3 to 3.9 s. Without
-the cache, on older code, it was at most 0.7 s. The nodes' logs show many joins over 1 s, of the ordinary kinds and no export, that mostly began within
-2 s of the fault. The record does not say which had the cache on. A further client sent one aggregate five times a second with the cache and five times without,
-during seed 95, and none of those took over 0.35 s as a node fell silent; three in four of them matched no row. With the cache off (seed 98) the slowest took
-0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended.
