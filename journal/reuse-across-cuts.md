@@ -123,4 +123,4 @@ before, 28 around the pause and 23 around the kill. The slowest light query on a
 
 On six separate machines the fault check still saw joins wait 3.6 to 3.9 s for a silent node, which looked like the scans' timeout of 3.5 s. But a silent owner was waited for
 half as long as the query's last ordinary run, and for a dashboard that is its first, in the backlog of a cold start. That fits the 708 ms above too, where first runs took up to
-1.7 s. The wait is now at most 300 ms.
+1.7 s. The wait is now at most 300 ms, and the same seed then gave 0.4 to 0.6 s.
