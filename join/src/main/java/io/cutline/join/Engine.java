@@ -2,6 +2,7 @@ package io.cutline.join;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.join.plan.Plan;
 import java.util.List;
@@ -27,10 +28,13 @@ public interface Engine {
     /** How a join's keys go to the other side's shards. The answer is the same either way. */
     enum KeyTravel {
         /** Whichever should cost less. */
+        @Tag(0)
         AUTO,
         /** As lists of terms, in batches under the index's cap. */
+        @Tag(1)
         EXACT,
         /** As a Bloom filter, whose false positives the join removes. */
+        @Tag(2)
         FILTER
     }
 

@@ -2,6 +2,7 @@ package io.cutline.join;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,12 +59,16 @@ public interface Execution extends AutoCloseable {
 
     /** What a query had to do with the answers that are kept for repeats. */
     enum Reuse {
+        @Tag(0)
         NONE,
         /** It ran in full, and what it found is now kept. */
+        @Tag(1)
         BUILT,
         /** A kept answer was brought up to its cut. */
+        @Tag(2)
         PATCHED,
         /** Its indices have had no write since the cut of a kept answer. */
+        @Tag(3)
         UNCHANGED;
 
         @Override

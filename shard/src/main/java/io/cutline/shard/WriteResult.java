@@ -1,21 +1,28 @@
 package io.cutline.shard;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Tag;
 import java.util.Optional;
 
 /** What became of one write. Only {@link Applied} took a sequence number. */
 public sealed interface WriteResult {
     enum Effect {
+        @Tag(0)
         CREATED,
+        @Tag(1)
         UPDATED,
+        @Tag(2)
         DELETED
     }
 
+    @Tag(0)
     record Applied(Effect effect, Version version) implements WriteResult {}
 
     /** A delete found no document. It names the earlier delete, if that is still remembered. */
+    @Tag(1)
     record NothingToDelete(Optional<Version> deleted) implements WriteResult {}
 
     /** A code with a 4xx status means not applied; one with a 5xx status means unknown. */
+    @Tag(2)
     record Failed(ErrorCode code, String reason) implements WriteResult {}
 }

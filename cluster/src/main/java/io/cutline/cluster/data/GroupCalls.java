@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Tag;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.WriteResult;
 import java.util.List;
@@ -16,8 +17,10 @@ final class GroupCalls {
     private GroupCalls() {}
 
     sealed interface Leading {
+        @Tag(0)
         record Yes(long term, long appliedIndex) implements Leading {}
 
+        @Tag(1)
         record No() implements Leading {}
     }
 
@@ -30,31 +33,41 @@ final class GroupCalls {
     record Request(UUID group, long term, long afterIndex, Operation operation) {}
 
     sealed interface Operation {
+        @Tag(0)
         record Apply(UUID id, Mapping mapping, List<Entry.ShardWrites> shards) implements Operation {}
 
+        @Tag(1)
         record Get(int shard, String id) implements Operation {}
 
+        @Tag(2)
         record Count() implements Operation {}
     }
 
     sealed interface Reply {
+        @Tag(0)
         record Done(Result result, long appliedIndex) implements Reply {}
 
         /** This attempt had no effect, as the copy does not lead in that term. */
+        @Tag(1)
         record NotLeader() implements Reply {}
 
         /** This attempt had no effect, as the leader does not remember as far back as {@code afterIndex}. */
+        @Tag(2)
         record Forgotten(long appliedIndex) implements Reply {}
 
         /** This attempt had no effect, for a reason that the client should hear. */
+        @Tag(3)
         record Refused(ErrorCode code, String reason) implements Reply {}
     }
 
     sealed interface Result {
+        @Tag(0)
         record Written(List<WriteResult> results) implements Result {}
 
+        @Tag(1)
         record Found(Lookup lookup) implements Result {}
 
+        @Tag(2)
         record Counted(long documents) implements Result {}
     }
 }

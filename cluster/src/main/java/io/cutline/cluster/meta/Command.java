@@ -9,6 +9,7 @@ import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public sealed interface Command {
     ClusterState applyTo(ClusterState state);
 
     /** Records the voters of a new cluster, or those that an operator forced. Versions go on from above {@code lastVersion}. */
+    @Tag(0)
     record SetVoters(GroupInfo group, long lastVersion) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -29,6 +31,7 @@ public sealed interface Command {
     }
 
     /** Adds nodes, or updates their addresses and whether they are up. */
+    @Tag(1)
     record SeeNodes(List<NodeInfo> seen) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -38,6 +41,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(2)
     record Drain(String node, boolean draining) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -47,6 +51,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(3)
     record ForgetNode(String node) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -62,6 +67,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(4)
     record CreateIndex(IndexInfo index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -76,6 +82,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(5)
     record DeleteIndex(String index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -83,6 +90,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(6)
     record PutMapping(String index, List<Mapping.Field> fields) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -95,6 +103,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(7)
     record ChangeGroups(List<GroupChange> changes) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -103,6 +112,7 @@ public sealed interface Command {
     }
 
     /** Changes groups in a way that may lose writes, all or none, and starts the index's next epoch. */
+    @Tag(8)
     record AcceptLoss(String index, List<GroupChange> changes) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -116,6 +126,7 @@ public sealed interface Command {
     }
 
     /** Makes a user, or changes what is given of one. */
+    @Tag(9)
     record PutUser(String name, Optional<String> verifier, Optional<Rights> rights) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
@@ -129,6 +140,7 @@ public sealed interface Command {
         }
     }
 
+    @Tag(10)
     record DeleteUser(String name) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {

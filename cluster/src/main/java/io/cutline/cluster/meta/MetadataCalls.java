@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Tag;
 import java.time.Duration;
 
 /** The calls that only the metadata's leader answers. Any other node fails them with UNAVAILABLE. */
@@ -20,14 +21,18 @@ final class MetadataCalls {
 
     sealed interface News {}
 
+    @Tag(0)
     record Unchanged() implements News {}
 
     /** Encoded once for all the nodes. */
+    @Tag(1)
     record Changed(Stamp stamp, byte[] state) implements News {}
 
     /** A {@link StateDelta} from the state that the caller named. */
+    @Tag(2)
     record Patched(Stamp stamp, byte[] delta) implements News {}
 
+    @Tag(3)
     record NameTaken(String address) implements News {}
 
     /** Answered when there is a state newer than the caller's, or after its hold. */

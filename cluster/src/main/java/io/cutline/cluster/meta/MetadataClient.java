@@ -113,8 +113,7 @@ public final class MetadataClient implements Catalog {
         return callLeader(MetadataCalls.SUBMIT, request, Pace.of(state()).down(), CHANGE_PATIENCE)
                 .thenApply(outcome -> switch (outcome) {
                     case MetadataMachine.Done(long version) -> version;
-                    case MetadataMachine.Refused(String code, String message) ->
-                        throw ErrorCode.valueOf(code).error(message);
+                    case MetadataMachine.Refused(ErrorCode code, String message) -> throw code.error(message);
                 });
     }
 

@@ -4,7 +4,9 @@ import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.Tag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,18 +32,21 @@ final class MetadataMachine implements Machine {
         Codec<Entry> ENCODING = Codec.of(Entry.class);
     }
 
+    @Tag(0)
     record Post(byte[] value) implements Entry {}
 
     /** A request that is logged twice is applied once, and has the same outcome both times. */
+    @Tag(1)
     record Request(UUID id, Command command) implements Entry {}
 
     sealed interface Outcome {}
 
     /** {@code version} is that of the first state that shows it. */
+    @Tag(0)
     record Done(long version) implements Outcome {}
 
-    /** The code goes by name, since its number may change between releases. */
-    record Refused(String code, String message) implements Outcome {}
+    @Tag(1)
+    record Refused(ErrorCode code, String message) implements Outcome {}
 
     record Checkpoint(Position position, ClusterState state, byte[] bulletin, Map<UUID, Outcome> outcomes) {}
 
@@ -94,7 +99,7 @@ final class MetadataMachine implements Machine {
         } catch (RuntimeException e) {
             // Even a bug is only a refusal: thrown, it would stop every voter at this entry for ever.
             CutlineException coded = CutlineException.of(e);
-            return new Refused(coded.code().name(), coded.getMessage());
+            return new Refused(coded.code(), coded.getMessage());
         }
         if (!next.equals(state)) {
             state = next.withVersion(next.version() + 1);

@@ -3,6 +3,7 @@ package io.cutline.cluster.net;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.Tag;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
 import io.netty.buffer.ByteBuf;
@@ -15,31 +16,73 @@ import java.util.function.Consumer;
 
 /** The header of a message on a connection. On the wire: a length, this header, then the request or reply, if any. */
 sealed interface Frame {
-    /** Raised whenever any message between nodes changes shape. */
-    int WIRE_VERSION = 3;
+    /** Raised when a message changes in a way that an older build could misread. A new tag or added field is no such change. */
+    int WIRE_VERSION = 4;
 
     int MAX_BYTES = 512 << 20;
 
-    /** The caller's first frame. It stays the first case, with the version first, so that any version can refuse it. */
-    record Hello(int version, String from, Optional<String> to, Rpc.Lane lane) implements Frame {}
+    /** The caller's first frame. Its bytes are the same in every version, so that any version can refuse it. */
+    @Tag(0)
+    record Hello(int version, String from, Optional<String> to, Rpc.Lane lane) implements Frame {
+        public static final Codec<Hello> CODEC = new Codec<>() {
+            @Override
+            public void write(WireOut out, Hello hello) {
+                out.writeLong(hello.version());
+                out.writeString(hello.from());
+                out.writeBoolean(hello.to().isPresent());
+                hello.to().ifPresent(out::writeString);
+                Codec.of(Rpc.Lane.class).write(out, hello.lane());
+            }
 
-    record Refused(String reason) implements Frame {}
+            @Override
+            public Hello read(WireIn in) {
+                return new Hello(
+                        (int) in.readLong(),
+                        in.readString(),
+                        in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
+                        Codec.of(Rpc.Lane.class).read(in));
+            }
+        };
+    }
 
+    /** Its bytes too are the same in every version, so that any version can tell its operator why. */
+    @Tag(1)
+    record Refused(String reason) implements Frame {
+        public static final Codec<Refused> CODEC = new Codec<>() {
+            @Override
+            public void write(WireOut out, Refused refused) {
+                out.writeString(refused.reason());
+            }
+
+            @Override
+            public Refused read(WireIn in) {
+                return new Refused(in.readString());
+            }
+        };
+    }
+
+    @Tag(2)
     record Welcome() implements Frame {}
 
     /** It names the cluster each time, because a node may join one after it has connected. */
+    @Tag(3)
     record Request(long id, Optional<UUID> cluster, String rpc) implements Frame {}
 
+    @Tag(4)
     record Cancel(long id) implements Frame {}
 
+    @Tag(5)
     record Reply(long id) implements Frame {}
 
+    @Tag(6)
     record Failure(long id, ErrorCode code, String message) implements Frame {}
 
     /** The node has no handler for the call, as when it is starting. */
+    @Tag(7)
     record NotServed(long id) implements Frame {}
 
     /** Sent by the caller on a quiet connection, and echoed. */
+    @Tag(8)
     record Ping() implements Frame {}
 
     static Frame read(WireIn in) {

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Tag;
 import java.util.Map;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -12,11 +13,14 @@ final class Calls {
     public record Append(UUID group, long term, Gate.Pass pass, byte[] message) {}
 
     public sealed interface AppendReply {
+        @Tag(0)
         record Answered(byte[] message) implements AppendReply {}
 
+        @Tag(1)
         record Refused(Gate.Refusal refusal) implements AppendReply {}
 
         /** To a ping: alive, and still working on something earlier. */
+        @Tag(2)
         record Busy() implements AppendReply {}
     }
 

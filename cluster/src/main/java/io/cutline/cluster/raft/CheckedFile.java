@@ -12,7 +12,9 @@ import org.apache.lucene.util.IOUtils;
 
 /** A small file that holds one record, with a format version and a checksum. A crash leaves the old record or the new. */
 public final class CheckedFile {
-    private static final int FORMAT_VERSION = 3;
+    /** Stands for the whole data folder, logs and segments included: a node reads its identity file before anything else. */
+    private static final int FORMAT_VERSION = 4;
+
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private CheckedFile() {}
@@ -56,7 +58,12 @@ public final class CheckedFile {
             throw new IOException("%s has format %d, and this version of Cutline reads format %d"
                     .formatted(file, version, FORMAT_VERSION));
         }
-        return Optional.of(Codec.of(type).decode(body));
+        try {
+            return Optional.of(Codec.of(type).decode(body));
+        } catch (IllegalArgumentException e) {
+            // The checksum is right, so this is no damage, and the file must not be set aside.
+            throw new IOException("cannot read " + file + ": " + e.getMessage(), e);
+        }
     }
 
     private static int checksum(int version, byte[] body) {

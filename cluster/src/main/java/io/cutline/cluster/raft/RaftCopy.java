@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,11 +15,15 @@ public interface RaftCopy extends LeaderLog, AutoCloseable {
 
     enum Role {
         /** Started, and not yet known to hold what it once promised. It neither votes nor answers. */
+        @Tag(0)
         DOUBTFUL,
+        @Tag(1)
         FOLLOWER,
         /** Elected, with every entry of earlier terms applied. It may have been deposed without knowing. */
+        @Tag(2)
         LEADER,
         /** Stopped by an error. Close it and open it again. */
+        @Tag(3)
         FAILED
     }
 

@@ -7,6 +7,7 @@ import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,8 +42,10 @@ public final class Relays {
 
     sealed interface Fate {}
 
+    @Tag(0)
     record Answered(byte[] reply) implements Fate {}
 
+    @Tag(1)
     record Lost(String reason) implements Fate {}
 
     record Receipt(int place, Fate fate) {}

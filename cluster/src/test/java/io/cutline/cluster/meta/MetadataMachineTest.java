@@ -92,7 +92,7 @@ class MetadataMachineTest {
         assertThat(apply(machine, request))
                 .isInstanceOfSatisfying(
                         MetadataMachine.Refused.class,
-                        refused -> assertThat(refused.code()).isEqualTo(code.name()));
+                        refused -> assertThat(refused.code()).isEqualTo(code));
         assertThat(machine.state()).isEqualTo(ClusterState.EMPTY);
     }
 

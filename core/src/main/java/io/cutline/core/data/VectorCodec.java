@@ -8,12 +8,12 @@ import java.math.BigInteger;
 
 /** A vector on the wire: its type and size, its null flags if it has any, then the values that are not NULL. Text has its own form. */
 final class VectorCodec implements Codec<Vector> {
-    private static final Type[] TYPES = Type.values();
+    private static final Codec<Type> TYPE = Codec.of(Type.class);
 
     @Override
     public void write(WireOut out, Vector vector) {
         int size = vector.size();
-        out.writeCount(vector.type().ordinal());
+        TYPE.write(out, vector.type());
         out.writeCount(size);
         if (vector instanceof ObjectVector(Type type, Object[] values) && type == Type.TEXT) {
             TextCodec.write(out, values);
@@ -54,7 +54,7 @@ final class VectorCodec implements Codec<Vector> {
 
     @Override
     public Vector read(WireIn in) {
-        Type type = TYPES[in.readCount()];
+        Type type = TYPE.read(in);
         int size = in.readLength();
         if (type == Type.TEXT) {
             return new ObjectVector(type, TextCodec.read(in, size));

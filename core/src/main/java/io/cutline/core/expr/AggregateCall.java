@@ -1,6 +1,7 @@
 package io.cutline.core.expr;
 
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -40,14 +41,22 @@ public record AggregateCall(Kind kind, Type type, List<Integer> args, boolean di
     }
 
     public enum Kind {
+        @Tag(0)
         COUNT,
+        @Tag(1)
         SUM,
+        @Tag(2)
         MIN,
+        @Tag(3)
         MAX,
+        @Tag(4)
         AVG,
+        @Tag(5)
         BOOL_AND,
+        @Tag(6)
         BOOL_OR,
         /** Any one of the values, or NULL if there is none. */
+        @Tag(7)
         ANY_VALUE
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.core.expr;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.wire.Tag;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -14,9 +15,11 @@ public sealed interface Expr {
     Type type();
 
     /** The input's column at this position. */
+    @Tag(0)
     record Ref(int index, Type type) implements Expr {}
 
     /** A constant, held as a vector of one row so that it can travel. Equal by type and value. */
+    @Tag(1)
     record Literal(Vector single) implements Expr {
         public Literal(Type type, Object value) {
             this(Vector.of(type, Collections.singletonList(value)));
@@ -45,11 +48,14 @@ public sealed interface Expr {
     }
 
     /** A statement's parameter, counted from 0. It is replaced by a literal before the plan runs. */
+    @Tag(2)
     record Param(int index, Type type) implements Expr {}
 
     /** A column of the one row of an uncorrelated subquery, which runs first. It too is replaced by a literal. */
+    @Tag(3)
     record Subresult(int subquery, int column, Type type) implements Expr {}
 
+    @Tag(4)
     record Call(Op op, Type type, List<Expr> args) implements Expr {
         public Call {
             args = List.copyOf(args);

@@ -1,121 +1,215 @@
 package io.cutline.core.expr;
 
+import io.cutline.core.wire.Tag;
+
 /** The operators and functions of a {@link Expr.Call}. Those without a comment are PostgreSQL's of the same name. */
 public enum Op {
     // Any number of arguments. An argument raises no error on a row that an earlier one has decided.
+    @Tag(0)
     AND,
+    @Tag(1)
     OR,
+    @Tag(2)
     NOT,
     // Two arguments of one type.
+    @Tag(3)
     EQ,
+    @Tag(4)
     NE,
+    @Tag(5)
     LT,
+    @Tag(6)
     LE,
+    @Tag(7)
     GT,
+    @Tag(8)
     GE,
+    @Tag(9)
     NOT_DISTINCT,
+    @Tag(10)
     IS_NULL,
+    @Tag(11)
     IS_NOT_NULL,
     /** The value, then the list. */
+    @Tag(12)
     IN,
     /** Pairs of a condition and its result, then the ELSE result. A result is evaluated only for the rows that take it. */
+    @Tag(13)
     CASE,
+    @Tag(14)
     COALESCE,
+    @Tag(15)
     NULLIF,
+    @Tag(16)
     GREATEST,
+    @Tag(17)
     LEAST,
     /** To the type of the call. */
+    @Tag(18)
     CAST,
     /** A numeric, a precision and a scale: what a cast to {@code numeric(p, s)} adds. */
+    @Tag(19)
     FIT_NUMERIC,
     /** A double as a numeric, with every digit and not the fifteen that a cast keeps. SQL has no name for it. */
+    @Tag(20)
     EXACT_NUMERIC,
     /** The text, then the words. */
+    @Tag(21)
     MATCH,
     /** A scalar subquery's count of rows, then its value. Gives the value, or an error for a count above one. */
+    @Tag(22)
     ONLY_ROW,
     /** The name of an error code, then a message. Raises that error. */
+    @Tag(23)
     RAISE,
 
     // Numbers, and for the first six also times and intervals.
+    @Tag(24)
     ADD,
+    @Tag(25)
     SUBTRACT,
+    @Tag(26)
     MULTIPLY,
+    @Tag(27)
     DIVIDE,
+    @Tag(28)
     MODULO,
+    @Tag(29)
     NEGATE,
+    @Tag(30)
     ABS,
+    @Tag(31)
     SIGN,
+    @Tag(32)
     CEIL,
+    @Tag(33)
     FLOOR,
+    @Tag(34)
     ROUND,
+    @Tag(35)
     TRUNC,
+    @Tag(36)
     DIV,
+    @Tag(37)
     POWER,
+    @Tag(38)
     SQRT,
+    @Tag(39)
     CBRT,
+    @Tag(40)
     EXP,
+    @Tag(41)
     LN,
+    @Tag(42)
     LOG,
+    @Tag(43)
     PI,
+    @Tag(44)
     DEGREES,
+    @Tag(45)
     RADIANS,
+    @Tag(46)
     SIN,
+    @Tag(47)
     COS,
+    @Tag(48)
     TAN,
+    @Tag(49)
     ASIN,
+    @Tag(50)
     ACOS,
+    @Tag(51)
     ATAN,
+    @Tag(52)
     ATAN2,
+    @Tag(53)
     BIT_AND,
+    @Tag(54)
     BIT_OR,
 
     // Text.
     /** The text, then a pattern whose escape character is the backslash. */
+    @Tag(55)
     LIKE,
+    @Tag(56)
     ILIKE,
     /** The {@code ~} and {@code ~*} operators. */
+    @Tag(57)
     REGEX,
+    @Tag(58)
     IREGEX,
     /** A pattern and its escape character. Gives the same pattern escaped with backslashes. */
+    @Tag(59)
     LIKE_ESCAPE,
     /** The {@code ||} operator. */
+    @Tag(60)
     APPEND,
+    @Tag(61)
     CONCAT,
+    @Tag(62)
     CONCAT_WS,
+    @Tag(63)
     LENGTH,
+    @Tag(64)
     OCTET_LENGTH,
+    @Tag(65)
     LOWER,
+    @Tag(66)
     UPPER,
+    @Tag(67)
     INITCAP,
+    @Tag(68)
     SUBSTR,
+    @Tag(69)
     LEFT,
+    @Tag(70)
     RIGHT,
+    @Tag(71)
     STRPOS,
+    @Tag(72)
     STARTS_WITH,
+    @Tag(73)
     REPLACE,
+    @Tag(74)
     TRANSLATE,
+    @Tag(75)
     SPLIT_PART,
+    @Tag(76)
     BTRIM,
+    @Tag(77)
     LTRIM,
+    @Tag(78)
     RTRIM,
+    @Tag(79)
     LPAD,
+    @Tag(80)
     RPAD,
+    @Tag(81)
     REPEAT,
+    @Tag(82)
     REVERSE,
+    @Tag(83)
     ASCII,
+    @Tag(84)
     CHR,
+    @Tag(85)
     MD5,
 
     // Times.
     /** When the transaction began. {@link Exprs#bind} replaces it, so that every node sees one value. */
+    @Tag(86)
     NOW,
     /** A timestamp and its digits after the second: what a cast to {@code timestamp(p)} adds. */
+    @Tag(87)
     FIT_TIMESTAMP,
+    @Tag(88)
     DATE_TRUNC,
     /** The field's name, then the value. It is {@code date_part} when its type is double. */
+    @Tag(89)
     EXTRACT,
+    @Tag(90)
     TO_TIMESTAMP,
+    @Tag(91)
     MAKE_DATE;
 
     public boolean isComparison() {

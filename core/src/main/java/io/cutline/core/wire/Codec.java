@@ -8,12 +8,18 @@ public interface Codec<T> {
 
     /**
      * The codec of a public record, enum or sealed interface, built from primitives, String, UUID, byte[], int[], long[],
-     * List, Set, Map, Optional and other such types. Nothing may be null. A type with a public static {@code CODEC}
+     * List, Set, Map, Optional and other such types. Enum constants and the cases of a sealed type need a
+     * {@link Tag}. Nothing may be null. A type with a public static {@code CODEC}
      * field is encoded by that.
      */
     @SuppressWarnings("unchecked")
     static <T> Codec<T> of(Class<T> type) {
         return (Codec<T>) DerivedCodecs.of(type);
+    }
+
+    /** Throws now what the first use of this type's codec would, as for a missing tag. The types inside it are not checked. */
+    static void check(Class<?> type) {
+        DerivedCodecs.check(type);
     }
 
     default byte[] encode(T value) {

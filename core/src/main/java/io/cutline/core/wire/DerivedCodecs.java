@@ -1,10 +1,7 @@
 package io.cutline.core.wire;
 
-import java.lang.reflect.Constructor;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,6 +53,12 @@ final class DerivedCodecs {
         return KNOWN.computeIfAbsent((Class<?>) type, Deferred::new);
     }
 
+    static void check(Class<?> type) {
+        if (of(type) instanceof Deferred deferred) {
+            deferred.derived();
+        }
+    }
+
     /** Derives on first use, so that a type may contain itself. */
     private static final class Deferred implements Codec<Object> {
         private final Class<?> type;
@@ -83,88 +86,28 @@ final class DerivedCodecs {
         }
     }
 
-    @SuppressWarnings("unchecked")
+    @SuppressWarnings({"unchecked", "rawtypes"})
     private static Codec<Object> derive(Class<?> type) {
         try {
             if (Arrays.stream(type.getFields())
                     .anyMatch(field -> field.getName().equals("CODEC"))) {
-                return (Codec<Object>) type.getField("CODEC").get(null);
+                Field own = type.getField("CODEC");
+                own.setAccessible(true);
+                return (Codec<Object>) own.get(null);
             }
             if (type.isEnum()) {
-                Object[] constants = type.getEnumConstants();
-                return codec(
-                        (WireOut out, Object value) -> out.writeCount(((Enum<?>) value).ordinal()),
-                        in -> constants[in.readCount()]);
+                return new EnumCodec(type);
             }
             if (type.isRecord()) {
                 return new RecordCodec(type);
             }
             if (type.isSealed()) {
-                return sealed(type.getPermittedSubclasses());
+                return new SealedCodec(type);
             }
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot derive a codec for " + type, e);
         }
         throw new IllegalArgumentException("no codec for " + type);
-    }
-
-    private static Codec<Object> sealed(Class<?>[] cases) {
-        List<Codec<Object>> codecs = Arrays.stream(cases).map(DerivedCodecs::of).toList();
-        return codec(
-                (out, value) -> {
-                    int tag = 0;
-                    while (!cases[tag].isInstance(value)) {
-                        tag++;
-                    }
-                    out.writeCount(tag);
-                    codecs.get(tag).write(out, value);
-                },
-                in -> codecs.get(in.readCount()).read(in));
-    }
-
-    private static final class RecordCodec implements Codec<Object> {
-        private final Method[] accessors;
-        private final List<Codec<Object>> fields = new ArrayList<>();
-        private final Constructor<?> constructor;
-
-        RecordCodec(Class<?> type) throws NoSuchMethodException {
-            RecordComponent[] components = type.getRecordComponents();
-            accessors =
-                    Arrays.stream(components).map(RecordComponent::getAccessor).toArray(Method[]::new);
-            Arrays.stream(components).forEach(component -> fields.add(of(component.getGenericType())));
-            constructor = type.getDeclaredConstructor(
-                    Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new));
-            Method.setAccessible(accessors, true);
-            constructor.setAccessible(true);
-        }
-
-        @Override
-        public void write(WireOut out, Object value) {
-            try {
-                for (int i = 0; i < accessors.length; i++) {
-                    fields.get(i).write(out, accessors[i].invoke(value));
-                }
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException(e);
-            }
-        }
-
-        @Override
-        public Object read(WireIn in) {
-            in.descend();
-            Object[] values = new Object[accessors.length];
-            for (int i = 0; i < values.length; i++) {
-                values[i] = fields.get(i).read(in);
-            }
-            in.ascend();
-            try {
-                return constructor.newInstance(values);
-            } catch (InvocationTargetException e) {
-                throw e.getCause() instanceof RuntimeException refusal ? refusal : new IllegalStateException(e);
-            } catch (ReflectiveOperationException e) {
-                throw new IllegalStateException(e);
-            }
-        }
     }
 
     private static Codec<Object> container(Class<?> raw, Type[] arguments) {

@@ -56,6 +56,15 @@ public final class WireIn {
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 
+    int position() {
+        return position;
+    }
+
+    /** {@code length} must have come from {@link #readLength}. */
+    void skip(int length) {
+        position += length;
+    }
+
     void descend() {
         if (++depth > MAX_DEPTH) {
             throw new IllegalArgumentException("message is nested too deeply");

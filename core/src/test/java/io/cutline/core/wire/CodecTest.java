@@ -21,8 +21,10 @@ import org.junit.jupiter.api.Test;
 
 class CodecTest {
     sealed interface Tree {
+        @Tag(0)
         record Leaf() implements Tree {}
 
+        @Tag(1)
         record Branch(List<Tree> children, Map<String, Optional<Long>> notes, Set<Type> types, UUID id, double weight)
                 implements Tree {}
     }
@@ -85,12 +87,19 @@ class CodecTest {
         assertThatThrownBy(() -> Codec.of(long[].class).decode(out.toBytes())).hasMessageContaining("past the end");
     }
 
+    /** The header of such a record. */
+    private static final int ONE_FIELD = 2;
+
     record Nest(List<Nest> inner) {}
 
     @Test
     void nestedListsCannotEachClaimTheRestOfTheMessage() {
         WireOut out = new WireOut();
-        IntStream.range(0, 200).forEach(_ -> out.writeCount(500_000));
+        IntStream.range(0, 200).forEach(_ -> {
+            out.writeCount(ONE_FIELD);
+            out.writeCount(500_000);
+        });
+        out.writeCount(ONE_FIELD);
         out.writeCount(Integer.MAX_VALUE);
         byte[] message = Arrays.copyOf(out.toBytes(), 1 << 20);
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();

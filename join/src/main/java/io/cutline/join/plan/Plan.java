@@ -5,6 +5,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ public sealed interface Plan {
     List<Type> types();
 
     /** The rows of an index that pass {@code filter}. The filter and {@code output} refer to {@code columns}. */
+    @Tag(0)
     record Scan(String index, List<Column> columns, Expr filter, List<Integer> output) implements Plan {
         @Override
         public List<Type> types() {
@@ -26,8 +28,10 @@ public sealed interface Plan {
     }
 
     /** Rows of expressions that refer to no column. */
+    @Tag(1)
     record Values(List<Type> types, List<List<Expr>> rows) implements Plan {}
 
+    @Tag(2)
     record Filter(Plan input, Expr condition) implements Plan {
         @Override
         public List<Type> types() {
@@ -35,6 +39,7 @@ public sealed interface Plan {
         }
     }
 
+    @Tag(3)
     record Project(Plan input, List<Expr> columns) implements Plan {
         @Override
         public List<Type> types() {
@@ -43,14 +48,20 @@ public sealed interface Plan {
     }
 
     /** Two rows match if all keys are equal and {@code residual}, over the left's columns and then the right's, is true. */
+    @Tag(4)
     record Join(Kind kind, Plan left, Plan right, List<Key> keys, Expr residual) implements Plan {
         public enum Kind {
+            @Tag(0)
             INNER,
+            @Tag(1)
             LEFT,
+            @Tag(2)
             FULL,
             /** Left rows that have a match. */
+            @Tag(3)
             SEMI,
             /** Left rows that have none. */
+            @Tag(4)
             ANTI
         }
 
@@ -67,6 +78,7 @@ public sealed interface Plan {
     }
 
     /** The group's columns, then the aggregates. With no group columns it gives one row, even of no input. */
+    @Tag(5)
     record Aggregate(Plan input, List<Integer> groupBy, List<AggregateCall> calls) implements Plan {
         @Override
         public List<Type> types() {
@@ -78,6 +90,7 @@ public sealed interface Plan {
     }
 
     /** ORDER BY, OFFSET and LIMIT, each optional. The last two are BIGINT and refer to no column; NULL means none. */
+    @Tag(6)
     record Sort(Plan input, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
         @Override
         public List<Type> types() {
@@ -86,6 +99,7 @@ public sealed interface Plan {
     }
 
     /** As {@link Sort}, within each group of rows. NULLs group together, and the output is in no order. */
+    @Tag(7)
     record GroupLimit(Plan input, List<Integer> groupBy, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
         @Override
         public List<Type> types() {
@@ -99,6 +113,7 @@ public sealed interface Plan {
      * @param subqueries each gives one row, for {@code Expr.Subresult}s anywhere in the plan, and reads no shared plan
      * @param shared what {@link Shared} refers to
      */
+    @Tag(8)
     record With(List<Plan> subqueries, List<Plan> shared, Plan body) implements Plan {
         @Override
         public List<Type> types() {
@@ -107,9 +122,11 @@ public sealed interface Plan {
     }
 
     /** The rows of the plan at this position in the {@link With}. Every occurrence gives the same rows. */
+    @Tag(9)
     record Shared(int id, List<Type> types) implements Plan {}
 
     /** Inputs of the same types, one after another. */
+    @Tag(10)
     record UnionAll(List<Plan> inputs) implements Plan {
         @Override
         public List<Type> types() {

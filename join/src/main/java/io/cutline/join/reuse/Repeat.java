@@ -2,6 +2,7 @@ package io.cutline.join.reuse;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Tag;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import java.util.List;
@@ -24,8 +25,10 @@ public record Repeat(Engine.Query query, Run last) {
     public sealed interface Reply {}
 
     /** @param analysis lines for EXPLAIN ANALYZE */
+    @Tag(0)
     public record Answered(List<Batch> rows, Execution.Stats stats, List<String> analysis) implements Reply {}
 
     /** The asker is to run the query itself. */
+    @Tag(1)
     public record Declined(String why) implements Reply {}
 }

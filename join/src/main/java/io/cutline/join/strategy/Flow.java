@@ -1,6 +1,7 @@
 package io.cutline.join.strategy;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
 import io.cutline.join.operator.Step;
 import io.cutline.join.worker.Cursor;
 import io.cutline.join.worker.Fragment;
@@ -17,6 +18,7 @@ public record Flow(Source source, List<Step> steps) {
      * @param keys filters that may be left out, since the joins that they come from compare the real keys
      * @param extent present if only a part of the index is read, for one share of a {@link Division}
      */
+    @Tag(0)
     public record Scan(
             String index,
             ScanSpec spec,
@@ -28,19 +30,24 @@ public record Flow(Source source, List<Step> steps) {
     public sealed interface Extent {}
 
     /** Those from {@code from}, and below {@code to}. */
+    @Tag(0)
     public record Shards(int from, int to) implements Extent {}
 
     /**
      * What lies beyond these cursors. Such a scan may stop early, and another node may go on from where it did. So its keys
      * travel only as filters: which batch a key falls in depends on the order in which its table was filled.
      */
+    @Tag(1)
     public record Rest(List<Cursor> cursors) implements Extent {}
 
+    @Tag(1)
     public record Values(Batch rows) implements Source {}
 
+    @Tag(2)
     public record Union(List<Flow> inputs) implements Source {}
 
     /** The rows of a table. */
+    @Tag(3)
     public record Replay(int table) implements Source {}
 
     Flow(Source source) {

@@ -1,5 +1,6 @@
 package io.cutline.join.strategy;
 
+import io.cutline.core.wire.Tag;
 import java.util.List;
 
 /**
@@ -11,6 +12,7 @@ import java.util.List;
  * @param joined the sorted join, with that table in the place of its scan
  * @param whole the sorted join
  */
+@Tag(4)
 public record Shortlist(int table, List<Try> tries, List<Sketch> sketches, Flow joined, Flow whole)
         implements Flow.Source {
     /** @param sifted whether the shortlist takes only rows that pass the sketches */

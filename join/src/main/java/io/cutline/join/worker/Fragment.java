@@ -3,6 +3,7 @@ package io.cutline.join.worker;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.wire.Tag;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Step;
 import io.cutline.shard.ScanSpec;
@@ -27,8 +28,10 @@ public record Fragment(
         List<Step> steps) {
 
     public enum Goal {
+        @Tag(0)
         ROWS,
         /** In place of rows, a {@link Sample} of the scan. */
+        @Tag(1)
         SAMPLE
     }
 

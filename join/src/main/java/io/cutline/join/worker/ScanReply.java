@@ -1,6 +1,7 @@
 package io.cutline.join.worker;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
 import java.util.List;
 
 /** A worker's answer. An error in the query, such as a division by zero, fails the call instead. */
@@ -13,10 +14,12 @@ public sealed interface ScanReply {
      *     it is not empty, the worker keeps the fragment
      * @param overflowed whether the result is too large to read out of order
      */
+    @Tag(0)
     record Page(Packed rows, List<Cursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
             implements ScanReply {}
 
     /** The request left out a fragment that the worker no longer has. */
+    @Tag(1)
     record Forgotten() implements ScanReply {}
 
     /**
@@ -24,6 +27,7 @@ public sealed interface ScanReply {
      *
      * @param givenUp whether it could get no copy to serve some of what remains
      */
+    @Tag(2)
     record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
 
     record Rows(List<Batch> batches) {}
@@ -34,8 +38,11 @@ public sealed interface ScanReply {
     record Refusal(int shard, Reason reason) {}
 
     enum Reason {
+        @Tag(0)
         BEHIND,
+        @Tag(1)
         EXPIRED,
+        @Tag(2)
         NO_TRUSTED_COPY
     }
 }

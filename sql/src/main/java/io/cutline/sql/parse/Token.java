@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Set;
 
@@ -11,12 +12,19 @@ import java.util.Set;
  */
 public record Token(Kind kind, String text, int at) {
     public enum Kind {
+        @Tag(0)
         WORD,
+        @Tag(1)
         QUOTED,
+        @Tag(2)
         STRING,
+        @Tag(3)
         NUMBER,
+        @Tag(4)
         PARAMETER,
+        @Tag(5)
         SYMBOL,
+        @Tag(6)
         END
     }
 

@@ -1,0 +1,33 @@
+package io.cutline.core.wire;
+
+import java.lang.reflect.Field;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.SortedMap;
+
+/** An enum constant is its {@link Tag}. */
+final class EnumCodec<E extends Enum<E>> implements Codec<E> {
+    private final Class<E> type;
+    private final Map<E, Integer> tags;
+    private final Object[] byTag;
+
+    EnumCodec(Class<E> type) {
+        this.type = type;
+        SortedMap<Integer, Field> constants = Tags.constants(type);
+        tags = new EnumMap<>(type);
+        constants.forEach((tag, field) -> tags.put(Enum.valueOf(type, field.getName()), tag));
+        byTag = new Object[Collections.max(tags.values()) + 1];
+        tags.forEach((constant, tag) -> byTag[tag] = constant);
+    }
+
+    @Override
+    public void write(WireOut out, E value) {
+        out.writeCount(tags.get(value));
+    }
+
+    @Override
+    public E read(WireIn in) {
+        return type.cast(Tags.read(in, byTag, type));
+    }
+}

@@ -1,0 +1,132 @@
+package io.cutline.server.schema;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.wire.Added;
+import io.cutline.core.wire.Tag;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the product's encoded types to docs/schema.txt. {@code bin/schema} runs this to bring that file up to date. */
+class SchemaTest {
+    private static final Path FILE = Path.of("../docs/schema.txt");
+    private static final String MODE = System.getProperty("schema", "check");
+    private static final String HEADING =
+            "# Every type in messages, logs and files. Written by bin/schema: see encoding.md. The order of lines means nothing.";
+
+    @Test
+    void theProductKeepsToItsRecordedSchema() throws Exception {
+        CodecUses uses = new CodecUses();
+        assertThat(uses.calls).containsKeys("discovery.greet", "raft.append", "join.scan");
+        Schema schema = new Schema(uses.types, uses.calls);
+        assertNone(schema.faults, "These types cannot be encoded.");
+
+        SortedSet<Schema.Line> recorded = new TreeSet<>(Schema.Line.ORDER);
+        if (!MODE.equals("replace")) {
+            Files.readAllLines(FILE).stream()
+                    .filter(line -> !line.startsWith("#"))
+                    .forEach(line -> recorded.add(Schema.Line.parse(line)));
+        }
+        assertNone(schema.conflictsWith(recorded), """
+                These changes give old bytes a new meaning.
+                - A new constant or case needs a @Tag that its type has never used, and a new field needs @Added.
+                - If you only renamed something, rename it in docs/schema.txt too.
+                - If the break is meant, run `bin/schema --replace`. Unless no release has had the current versions, also raise
+                  WIRE_VERSION, and FORMAT_VERSION if the type is kept on disk.""");
+
+        if (MODE.equals("check")) {
+            assertNone(
+                    schema.lines.stream()
+                            .filter(line -> !recorded.contains(line))
+                            .toList(),
+                    "These are new, and compatible. Run `bin/schema` to add them to docs/schema.txt, and commit that.");
+        } else {
+            recorded.addAll(schema.lines);
+            Files.write(
+                    FILE,
+                    Stream.concat(Stream.of(HEADING), recorded.stream().map(Schema.Line::toString))
+                            .toList());
+        }
+    }
+
+    private static void assertNone(List<?> findings, String advice) {
+        if (!findings.isEmpty()) {
+            throw new AssertionError(advice + "\n\n"
+                    + String.join("\n", findings.stream().map(String::valueOf).toList()) + "\n");
+        }
+    }
+
+    enum Function {
+        @Tag(2)
+        LENGTH,
+        @Tag(0)
+        LOWER
+    }
+
+    record Call(
+            Function function,
+            long from,
+            long to,
+            @Added(tag = 0) String zone) {}
+
+    /** Against a record in which {@code now} read {@code before}. */
+    private static List<String> conflictsIf(String now, String... before) {
+        Schema schema = new Schema(List.of(Call.class), Map.of());
+        Schema.Line changed = schema.lines.stream()
+                .filter(line -> line.toString().endsWith(now))
+                .findFirst()
+                .orElseThrow();
+        return schema.conflictsWith(Stream.concat(
+                        schema.lines.stream().filter(line -> !line.equals(changed)),
+                        Stream.of(before).map(line -> Schema.Line.parse(changed.owner() + " " + line)))
+                .toList());
+    }
+
+    @Test
+    void newTagsAddedFieldsAndRetiredTagsAreCompatible() {
+        assertThat(conflictsIf("tag 2 LENGTH")).isEmpty();
+        assertThat(conflictsIf("added 0 zone String")).isEmpty();
+        assertThat(conflictsIf("tag 2 LENGTH", "tag 1 UPPER")).isEmpty();
+    }
+
+    @Test
+    void aReusedOrMovedTagIsAConflict() {
+        assertThat(conflictsIf("tag 2 LENGTH", "tag 2 UPPER")).hasSize(1);
+        assertThat(conflictsIf("tag 2 LENGTH", "tag 1 LENGTH")).hasSize(1);
+        assertThat(conflictsIf("added 0 zone String", "added 0 hint String")).hasSize(1);
+    }
+
+    @Test
+    void aReorderedRetypedRemovedOrUnmarkedFieldIsAConflict() {
+        assertThat(conflictsIf("field 1 from long", "field 1 to long")).isNotEmpty();
+        assertThat(conflictsIf("field 1 from long", "field 1 from double")).hasSize(1);
+        assertThat(conflictsIf("fields 3 in all", "fields 4 in all")).hasSize(1);
+        assertThat(conflictsIf("fields 3 in all", "fields 2 in all")).hasSize(1);
+    }
+
+    enum Untagged {
+        ONLY
+    }
+
+    sealed interface Twins {
+        @Tag(1)
+        record First(List<Untagged> inside) implements Twins {}
+
+        @Tag(1)
+        record Second() implements Twins {}
+    }
+
+    @Test
+    void missingAndDuplicateTagsAreFoundAtAnyDepth() {
+        assertThat(new Schema(List.of(Twins.class), Map.of()).faults)
+                .satisfiesExactly(
+                        first -> assertThat(first).contains("both have tag 1"),
+                        second -> assertThat(second).contains("ONLY needs a @Tag"));
+    }
+}
