@@ -14,7 +14,8 @@ lapses after ten minutes, so a large backup would fail at its second index. A ru
 **Sources and a mapping are not enough.** A field that is mapped later is no column of older documents. Restored under the final
 mapping, they would gain values, or be refused for a value of the wrong type. Fields are only ever appended, so the backup files each document
 by its *width*, the position of its last column that is not NULL, and the restore grows the mapping from file to file. The restore then
-reads everything back, and compares a sum of hashes of width, id and source.
+reads everything back, and compares a sum of hashes of width, id and source. (Since [late fields](late-fields.md) became columns of older
+documents, the width is the number of leading fields that a document fits.)
 
 **Retries.** A 5xx means that a write may yet be applied. Sent again as `index`, its late twin could overwrite somebody's newer write. So
 `load` and `restore` send `create` with an id that never changes, and a conflict means that the row is there. The price is that `load` cannot update.

@@ -69,6 +69,8 @@ class BackupTest {
         rest.put("/awkward/_doc/old", "{\"Z \\\"\": \"some words\", \"late\": 1}")
                 .require();
         rest.put("/awkward/_doc/wrong", "{\"late\": \"no number\"}").require();
+        rest.put("/awkward/_doc/half", "{\"late\": [1], \"last\": 3}").require();
+        rest.put("/awkward/_doc/deep", "{\"late.r\": null, \"last\": 4}").require();
         rest.put("/awkward/_doc/gone", "{}").require();
         rest.delete("/awkward/_doc/gone").require();
         rest.put(
@@ -76,6 +78,8 @@ class BackupTest {
                         "{\"properties\": {\"late\": {\"type\": \"long\"}, \"last\": {\"type\": \"long\"}}}")
                 .require();
         rest.put("/awkward/_doc/new", "{\"a.y\": 5, \"late\": 2}").require();
+
+        rest.post("/awkward/_update/wrong", "{\"doc\": {\"last\": 5}}").require();
 
         run(cluster, "backup", "awkward", "bare", "parts", "makers").require();
         assertThat(run(fresh, "restore").require()).contains("parts: 5,000 documents, equal to the backup");

@@ -134,6 +134,9 @@ class DocumentApiTest {
             PUT    | /refused                   | {"mappings": {"properties": {"_id": {"type": "keyword"}}}}
             PUT    | /refused                   | {"mappings":
             PUT    | /docs/_mapping             | {"properties": {"n": {"type": "keyword"}}}
+            PUT    | /docs/_mapping             | {"dynamic": true}
+            PUT    | /refused                   | {"mappings": {"dynamic": "strict"}}
+            PUT    | /refused                   | {"mappings": {"properties": {"a": {"dynamic": "true", "properties": {}}}}}
             PUT    | /docs/_doc/bad             | ''
             PUT    | /docs/_doc/bad             | [1]
             PUT    | /docs/_doc/bad             | {"n": 1} trailing

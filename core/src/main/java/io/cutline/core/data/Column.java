@@ -1,9 +1,14 @@
 package io.cutline.core.data;
 
+import io.cutline.core.wire.Added;
 import java.util.List;
 
-/** A named, typed column of an index or of a result. */
-public record Column(String name, Type type) {
+/**
+ * A named, typed column of an index or of a result.
+ *
+ * @param fullText whether it is a field mapped as {@code text}, which SQL's type does not tell from a {@code keyword}
+ */
+public record Column(String name, Type type, @Added(tag = 1) boolean fullText) {
     public static final Column ID = new Column("_id", Type.TEXT);
     public static final Column SHARD = new Column("_shard", Type.INTEGER);
     public static final Column SEQ_NO = new Column("_seq_no", Type.BIGINT);
@@ -13,4 +18,8 @@ public record Column(String name, Type type) {
 
     /** The columns that every index has, and that {@code *} leaves out. */
     public static final List<Column> HIDDEN = List.of(ID, SHARD, SEQ_NO, SOURCE);
+
+    public Column(String name, Type type) {
+        this(name, type, false);
+    }
 }

@@ -2,6 +2,7 @@ package io.cutline.core.data;
 
 import io.cutline.core.ErrorCode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,7 +16,16 @@ public record Mapping(List<Field> fields) {
 
     public record Field(String name, FieldType type) {
         public Column column() {
-            return new Column(name, type.sqlType());
+            return new Column(name, type.sqlType(), type == FieldType.TEXT);
+        }
+
+        /** The field whose {@link #column} this is. */
+        public static Field of(Column column) {
+            return Arrays.stream(FieldType.values())
+                    .map(type -> new Field(column.name(), type))
+                    .filter(field -> field.column().equals(column))
+                    .findFirst()
+                    .orElseThrow(() -> new IllegalArgumentException("no field gives " + column));
         }
     }
 

@@ -56,18 +56,24 @@ record BackupFolder(Path dir) {
         }
     }
 
-    /** Rows are numbered by document. */
-    Rows documents(String index, int width) throws IOException {
+    /** Rows are numbered by document. The sink sees each as it is read. */
+    Rows documents(String index, int width, CutReader.Sink sink) throws IOException {
         InputStream in = new GZIPInputStream(Files.newInputStream(dir.resolve(fileName(index, width))));
-        return new Documents(new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8)));
+        return new Documents(new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8)), index, width, sink);
     }
 
     private static final class Documents implements Rows {
         private final BufferedReader reader;
+        private final String index;
+        private final int width;
+        private final CutReader.Sink sink;
         private long count;
 
-        Documents(BufferedReader reader) {
+        Documents(BufferedReader reader, String index, int width, CutReader.Sink sink) {
             this.reader = reader;
+            this.index = index;
+            this.width = width;
+            this.sink = sink;
         }
 
         @Override
@@ -77,7 +83,9 @@ record BackupFolder(Path dir) {
                 return Optional.empty();
             }
             String id = Json.parse(action).requiredAt("/create/_id").asText();
-            return Optional.of(new Row.Document(++count, id, reader.readLine()));
+            String source = reader.readLine();
+            sink.accept(new CutReader.Document(index, width, id, source));
+            return Optional.of(new Row.Document(++count, id, source));
         }
 
         @Override

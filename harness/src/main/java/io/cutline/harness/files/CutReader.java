@@ -26,8 +26,8 @@ final class CutReader implements AutoCloseable {
     private final Connection connection;
 
     /**
-     * @param width how many of the index's fields it takes to reach the last one that is a column of this document. A field
-     *     that was mapped after the document was written is not, whatever the source holds
+     * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
+     *     mapped, and would be refused now
      * @param source with spaces for line breaks, which JSON allows only between tokens
      */
     record Document(String index, int width, String id, String source) {}
@@ -73,7 +73,9 @@ final class CutReader implements AutoCloseable {
             statement.setFetchSize(FETCHED_TOGETHER);
             for (ResultSet row = statement.executeQuery(query); row.next(); ) {
                 String source = row.getString(4).replace('\n', ' ').replace('\r', ' ');
-                var document = new Document(indices.get(row.getInt(1)), row.getInt(2), row.getString(3), source);
+                String index = indices.get(row.getInt(1));
+                int width = width(columnsByIndex.get(index), row.getString(2), source);
+                var document = new Document(index, width, row.getString(3), source);
                 contents.compute(document.index(), (_, before) -> before.with(document));
                 sink.accept(document);
             }
@@ -87,13 +89,33 @@ final class CutReader implements AutoCloseable {
         return Json.MAPPER.createObjectNode().put("id", cut.id()).set("seq_no", Json.parse(cut.seqNos()));
     }
 
+    /** The second column has a character for each field: {@code t} where it is NULL. */
     private static String select(int number, String index, List<String> columns) {
-        StringBuilder width = new StringBuilder();
-        for (int i = columns.size(); i > 0; i--) {
-            width.append(" WHEN %s IS NOT NULL THEN %d".formatted(quote(columns.get(i - 1)), i));
-        }
-        return "SELECT %d, %s, _id, _source FROM public.%s"
-                .formatted(number, columns.isEmpty() ? "0" : "CASE" + width + " ELSE 0 END", quote(index));
+        String nulls = columns.stream()
+                .map(column -> ", " + quote(column) + " IS NULL")
+                .collect(Collectors.joining());
+        return "SELECT %d, concat(''%s), _id, _source FROM public.%s".formatted(number, nulls, quote(index));
+    }
+
+    /** A column that is NULL though the source has something in its place did not fit. */
+    private static int width(List<String> columns, String nulls, String source) {
+        JsonNode json = nulls.indexOf('t') < 0 ? null : Json.parse(source);
+        return IntStream.range(0, columns.size())
+                .filter(i -> nulls.charAt(i) == 't' && occupies(json, columns.get(i)))
+                .findFirst()
+                .orElse(columns.size());
+    }
+
+    /** Whether an object has a value at a dotted name, anything below it, or something other than an object above it. */
+    private static boolean occupies(JsonNode object, String name) {
+        return object.propertyStream().anyMatch(member -> {
+            String key = member.getKey();
+            JsonNode value = member.getValue();
+            if (name.startsWith(key + ".")) {
+                return value.isObject() ? occupies(value, name.substring(key.length() + 1)) : !value.isNull();
+            }
+            return key.equals(name) ? !value.isNull() : key.startsWith(name + ".");
+        });
     }
 
     private static String quote(String name) {

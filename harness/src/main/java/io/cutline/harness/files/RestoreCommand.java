@@ -68,19 +68,20 @@ public final class RestoreCommand implements Callable<Integer> {
             throws IOException, SQLException {
         remote(index).create(RemoteIndex.definition(index.settings(), Map.of()));
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
-        fill(index, folder, router);
-        Fingerprint found = reader.read(
-                        Map.of(index.name(), List.copyOf(index.fields().keySet())), _ -> {})
-                .get(index.name());
-        if (!found.equals(index.contents())) {
+        Sent sent = new Sent();
+        fill(index, folder, router, sent);
+        // Columns follow from sources and the mapping, so none is read, and every width is 0.
+        Fingerprint found =
+                reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
+        if (!sent.asFiled.equals(index.contents()) || !found.equals(sent.withoutWidths)) {
             throw new IllegalStateException("%s differs from the backup: it has %,d documents, and the backup %,d"
                     .formatted(index.name(), found.documents(), index.contents().documents()));
         }
         System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
     }
 
-    /** The mapping grows between files, so that no document gains a column that it did not have. */
-    private void fill(Manifest.Index index, BackupFolder folder, Router router) throws IOException {
+    /** The mapping grows between files, so that no document meets a field that it does not fit. */
+    private void fill(Manifest.Index index, BackupFolder folder, Router router, Sent sent) throws IOException {
         var bar = new ProgressBar(index.contents().documents());
         long done = 0;
         for (int width : index.widths()) {
@@ -89,7 +90,7 @@ public final class RestoreCommand implements Callable<Integer> {
             var importer = new Importer(router, index.name(), false, bad -> {
                 throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
             });
-            try (Rows rows = folder.documents(index.name(), width)) {
+            try (Rows rows = folder.documents(index.name(), width, sent::add)) {
                 done += importer.run(rows, count -> bar.show(before + count)).saved();
             }
         }
@@ -100,6 +101,18 @@ public final class RestoreCommand implements Callable<Integer> {
         Map<String, String> fields = new LinkedHashMap<>();
         index.fields().entrySet().stream().limit(width).forEach(field -> fields.put(field.getKey(), field.getValue()));
         remote(index).addFields(fields);
+    }
+
+    /** The documents of one index that have been read from the backup. */
+    private static final class Sent {
+        Fingerprint asFiled = Fingerprint.EMPTY;
+        Fingerprint withoutWidths = Fingerprint.EMPTY;
+
+        void add(CutReader.Document document) {
+            asFiled = asFiled.with(document);
+            withoutWidths =
+                    withoutWidths.with(new CutReader.Document(document.index(), 0, document.id(), document.source()));
+        }
     }
 
     private RemoteIndex remote(Manifest.Index index) {

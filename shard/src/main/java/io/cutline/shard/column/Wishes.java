@@ -18,14 +18,17 @@ public final class Wishes {
                         " ",
                         URLEncoder.encode(field.column().name(), StandardCharsets.UTF_8),
                         field.column().type().name(),
-                        String.valueOf(field.wantsPostings())))
+                        String.valueOf(field.wantsPostings()),
+                        String.valueOf(field.column().fullText())))
                 .collect(Collectors.joining("\n"));
     }
 
     /** Asks for them again. */
     public static void renew(ColumnCache cache, UUID index, String wishes) {
         wishes.lines().map(line -> line.split(" ", -1)).forEach(wish -> {
-            Column column = new Column(URLDecoder.decode(wish[0], StandardCharsets.UTF_8), Type.valueOf(wish[1]));
+            boolean fullText = wish.length > 3 && Boolean.parseBoolean(wish[3]);
+            Column column =
+                    new Column(URLDecoder.decode(wish[0], StandardCharsets.UTF_8), Type.valueOf(wish[1]), fullText);
             SharedField field = cache.field(index, column);
             if (Boolean.parseBoolean(wish[2])) {
                 field.wantPostings();

@@ -2,11 +2,17 @@ package io.cutline.shard.document;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
 import org.apache.lucene.util.UnicodeUtil;
 
 /** Checks sources against one mapping. A refusal is a {@link CutlineException} with a 4xx code. */
@@ -19,6 +25,18 @@ public final class DocumentParser {
         final Map<String, Name> children = new HashMap<>();
         /** The field's position, or -1 for an object. */
         int position = -1;
+
+        void forEachField(IntConsumer positions) {
+            if (position >= 0) {
+                positions.accept(position);
+            }
+            children.values().forEach(child -> child.forEachField(positions));
+        }
+    }
+
+    /** Hears of a value that does not fit the field, or the object of fields, at a name. */
+    private interface Misfits {
+        void found(Name name, CutlineException refusal);
     }
 
     private final Mapping mapping;
@@ -33,6 +51,12 @@ public final class DocumentParser {
             }
             name.position = position;
         }
+    }
+
+    /** Gives one column's value in a stored source, whichever mapping accepted that. */
+    public static Function<byte[], Object> readerOf(Column column) {
+        DocumentParser parser = new DocumentParser(new Mapping(List.of(Mapping.Field.of(column))));
+        return source -> parser.parseStored(source)[0];
     }
 
     public Mapping mapping() {
@@ -51,35 +75,78 @@ public final class DocumentParser {
 
     /** The value of each field by its position in the mapping, boxed as its column is, or null. */
     public Object[] parse(byte[] source) {
+        return read(source, (_, refusal) -> {
+            throw refusal;
+        });
+    }
+
+    /** As {@link #parse}, for a source that was accepted under an earlier mapping. A value that does not fit is null. */
+    public Object[] parseStored(byte[] source) {
+        return readLeniently(source, new HashMap<>());
+    }
+
+    /**
+     * As {@link #parse}, for a stored source that has been patched. The patch must fit. What it left alone may be older than
+     * its field, and is null if it does not fit.
+     */
+    public Object[] parsePatched(byte[] source, byte[] patch) {
+        Map<Integer, CutlineException> refusals = new TreeMap<>();
+        Object[] values = readLeniently(source, refusals);
+        if (!refusals.isEmpty()) {
+            Object[] sent = parse(patch);
+            refusals.forEach((position, refusal) -> {
+                if (sent[position] != null) {
+                    throw refusal;
+                }
+            });
+        }
+        return values;
+    }
+
+    private Object[] readLeniently(byte[] source, Map<Integer, CutlineException> refusals) {
+        Object[] values = read(source, (name, refusal) -> name.forEachField(at -> refusals.putIfAbsent(at, refusal)));
+        refusals.keySet().forEach(position -> values[position] = null);
+        return values;
+    }
+
+    private Object[] read(byte[] source, Misfits misfits) {
         if (source.length > MAX_SOURCE_BYTES) {
             throw ErrorCode.TOO_LARGE.error("document has ", source.length, " bytes, of at most ", MAX_SOURCE_BYTES);
         }
         return Json.readObject(source, json -> {
             Object[] values = new Object[mapping.fields().size()];
-            readMembers(json, root, values);
+            readMembers(json, root, values, misfits);
             return values;
         });
     }
 
-    private void readMembers(JsonParser json, Name object, Object[] values) throws IOException {
+    private void readMembers(JsonParser json, Name object, Object[] values, Misfits misfits) throws IOException {
         while (json.nextToken() != JsonToken.END_OBJECT) {
             String key = Json.text(json);
-            Name name = find(object, key);
+            Name name = find(object, key, misfits);
             JsonToken token = json.nextToken();
             if (name == null || token == JsonToken.VALUE_NULL) {
                 skip(json);
             } else if (name.position >= 0) {
-                readField(json, name.position, values);
+                try {
+                    readField(json, name.position, values);
+                } catch (CutlineException refusal) {
+                    misfits.found(name, refusal);
+                    skip(json);
+                }
             } else if (token == JsonToken.START_OBJECT) {
-                readMembers(json, name, values);
+                readMembers(json, name, values, misfits);
             } else {
-                throw ErrorCode.BAD_DOCUMENT.error("[", key, "] holds mapped fields, so it must be one object");
+                misfits.found(
+                        name,
+                        ErrorCode.BAD_DOCUMENT.error("[", key, "] holds mapped fields, so it must be one object"));
+                skip(json);
             }
         }
     }
 
     /** Where a key leads, dots and all. Null if nothing is mapped there. */
-    private Name find(Name object, String key) {
+    private Name find(Name object, String key, Misfits misfits) {
         Name name = object;
         int start = 0;
         for (int dot = key.indexOf('.'); dot >= 0; dot = key.indexOf('.', start)) {
@@ -88,7 +155,8 @@ public final class DocumentParser {
                 return null;
             }
             if (name.position >= 0) {
-                throw FieldValues.refusal(mapping.fields().get(name.position), "found an object");
+                misfits.found(name, FieldValues.refusal(mapping.fields().get(name.position), "found an object"));
+                return null;
             }
             start = dot + 1;
         }

@@ -2,6 +2,8 @@ package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
+import io.cutline.shard.document.DocumentParser;
+import org.apache.lucene.util.BytesRef;
 
 /**
  * One write to a shard, linked to the next. The shard holds only the last, so a change lives while something still has to
@@ -65,6 +67,9 @@ public final class Change {
         if (column.equals(Column.SEQ_NO) || column.equals(Column.SHARD)) {
             return column.equals(Column.SEQ_NO) ? seqNo : shard;
         }
-        return added.value(Document.position(mapping, column.name()));
+        int position = Document.position(mapping, column.name());
+        return position >= 0
+                ? added.value(position)
+                : DocumentParser.readerOf(column).apply(BytesRef.deepCopyOf(added.source()).bytes);
     }
 }

@@ -45,8 +45,8 @@ public final class Segment extends Part {
     private final TermsEnum ids;
     private PostingsEnum idPostings;
 
-    public Segment(ColumnCache cache, int shard, SegmentReader reader) throws IOException {
-        super(cache, shard);
+    public Segment(ColumnCache cache, int shard, MappingHistory history, SegmentReader reader) throws IOException {
+        super(cache, shard, history);
         this.reader = reader;
         this.rows = Math.min(
                 reader.maxDoc(),
@@ -123,14 +123,16 @@ public final class Segment extends Part {
     }
 
     @Override
-    public byte[] source(int row) throws IOException {
+    Sources sources() throws IOException {
         BinaryDocValues sources = reader.getBinaryDocValues(SegmentLayout.SOURCE);
-        sources.advanceExact(row);
-        return BytesRef.deepCopyOf(sources.binaryValue()).bytes;
+        return row -> {
+            sources.advanceExact(row);
+            return BytesRef.deepCopyOf(sources.binaryValue()).bytes;
+        };
     }
 
     @Override
-    public void readText(String column, int[] picked, int count, Object[] into, int offset) throws IOException {
+    void readStoredText(String column, int[] picked, int count, Object[] into, int offset) throws IOException {
         String name = SegmentLayout.nameOf(column);
         if (isStoredByRow(column)) {
             BinaryDocValues values = reader.getBinaryDocValues(name);
@@ -148,12 +150,12 @@ public final class Segment extends Part {
         }
     }
 
-    /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword. */
-    public Optional<Bits> testKeywords(String column, Predicate<String> passes) throws IOException {
-        if (isStoredByRow(column)) {
+    /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword that every row was parsed for. */
+    public Optional<Bits> testKeywords(Column column, Predicate<String> passes) throws IOException {
+        if (isStoredByRow(column.name()) || rowsBefore(column) > 0) {
             return Optional.empty();
         }
-        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column));
+        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column.name()));
         boolean[] verdicts = new boolean[values.getValueCount()];
         TermsEnum term = values.termsEnum();
         for (int ordinal = 0; ordinal < verdicts.length; ordinal++) {
@@ -216,7 +218,7 @@ public final class Segment extends Part {
     }
 
     private void loadNumbers(NumericDocValues values, Codes.Builder into) throws IOException {
-        for (int row = 0; row < rows; row++) {
+        for (int row = into.size(); row < rows; row++) {
             if (values.advanceExact(row)) {
                 into.add(values.longValue());
             } else {
@@ -237,7 +239,7 @@ public final class Segment extends Part {
                 return false;
             }
         }
-        for (int row = 0; row < rows; row++) {
+        for (int row = into.size(); row < rows; row++) {
             if (values.advanceExact(row)) {
                 into.add(codes[values.ordValue()]);
             } else {

@@ -36,8 +36,8 @@ public final class Tail extends Part {
     private volatile Mapping mapping = Mapping.EMPTY;
     private volatile long bytes;
 
-    public Tail(ColumnCache cache, int shard) {
-        super(cache, shard);
+    public Tail(ColumnCache cache, int shard, MappingHistory history) {
+        super(cache, shard, history);
     }
 
     public void add(Document document, Mapping writtenUnder) {
@@ -135,12 +135,12 @@ public final class Tail extends Part {
     }
 
     @Override
-    public byte[] source(int row) {
-        return BytesRef.deepCopyOf(documents[row].source()).bytes;
+    Sources sources() {
+        return row -> BytesRef.deepCopyOf(documents[row].source()).bytes;
     }
 
     @Override
-    public void readText(String column, int[] picked, int count, Object[] into, int offset) {
+    void readStoredText(String column, int[] picked, int count, Object[] into, int offset) {
         IntFunction<Object> values = values(column);
         for (int i = 0; i < count; i++) {
             into[offset + i] = values.apply(picked[i]);

@@ -173,7 +173,7 @@ final class Sorter {
         for (Share share : shares) {
             for (int from = 0; from < share.rows().length; from += read.length) {
                 int[] rows = Arrays.copyOfRange(share.rows(), from, Math.min(share.rows().length, from + read.length));
-                share.part().readText(field.column().name(), rows, rows.length, read, 0);
+                share.part().readText(field.column(), rows, rows.length, read, 0);
                 for (int i = 0; i < rows.length; i++) {
                     texts.add((String) read[i]);
                 }

@@ -48,7 +48,7 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     @Override
     public void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
         try {
-            part.readText(field.column().name(), rows, count, into, offset);
+            part.readText(field.column(), rows, count, into, offset);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -56,9 +56,7 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
 
     Optional<Bits> testKeywords(SharedField field, Predicate<String> passes) {
         try {
-            return part instanceof Segment segment
-                    ? segment.testKeywords(field.column().name(), passes)
-                    : Optional.empty();
+            return part instanceof Segment segment ? segment.testKeywords(field.column(), passes) : Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

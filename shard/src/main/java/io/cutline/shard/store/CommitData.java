@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.part.MappingHistory;
 import java.util.Map;
 import java.util.Set;
 
@@ -9,9 +10,16 @@ import java.util.Set;
  * @param floorSeqNo no merge in the commit left out a row that a reader at this number sees
  * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
  * @param wishes the columns that scans were asking for
+ * @param mappingHistory as {@link MappingHistory} encodes it
  */
-record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, String sideTable, String wishes) {
-    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "");
+record CommitData(
+        Progress progress,
+        long floorSeqNo,
+        long sideTableFloor,
+        String sideTable,
+        String wishes,
+        String mappingHistory) {
+    static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", "");
 
     static CommitData from(Map<String, String> data) {
         Progress progress = new Progress(
@@ -24,7 +32,8 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
                 Long.parseLong(data.get("floor")),
                 Long.parseLong(data.get("side_table_floor")),
                 data.get("side_table"),
-                data.getOrDefault("wishes", ""));
+                data.getOrDefault("wishes", ""),
+                data.getOrDefault("mapping_history", ""));
     }
 
     Set<Map.Entry<String, String>> entries() {
@@ -46,7 +55,9 @@ record CommitData(Progress progress, long floorSeqNo, long sideTableFloor, Strin
                         "side_table",
                         sideTable,
                         "wishes",
-                        wishes)
+                        wishes,
+                        "mapping_history",
+                        mappingHistory)
                 .entrySet();
     }
 }

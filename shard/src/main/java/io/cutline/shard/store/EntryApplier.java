@@ -71,10 +71,11 @@ final class EntryApplier {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
         check(update.id(), old, update.expected());
-        byte[] source = old instanceof Newest.Row row
-                ? patch.applyTo(row.part().source(row.row()))
-                : update.upsert().orElseThrow();
-        return put(update.id(), old, source);
+        if (!(old instanceof Newest.Row row)) {
+            return put(update.id(), old, update.upsert().orElseThrow());
+        }
+        byte[] source = patch.applyTo(row.part().source(row.row()));
+        return put(update.id(), old, source, parser.parsePatched(source, update.doc()));
     }
 
     private WriteResult delete(Write.Delete delete, Newest old) {
@@ -90,7 +91,10 @@ final class EntryApplier {
     }
 
     private WriteResult put(String id, Newest old, byte[] source) {
-        Object[] values = parser.parse(source);
+        return put(id, old, source, parser.parse(source));
+    }
+
+    private WriteResult put(String id, Newest old, byte[] source, Object[] values) {
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1);
         Document document = new Document(id, version, source, values);

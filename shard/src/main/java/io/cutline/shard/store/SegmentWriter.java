@@ -5,6 +5,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Wishes;
+import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Segment;
 import io.cutline.shard.part.SegmentLayout;
 import io.cutline.shard.part.Tail;
@@ -48,6 +49,7 @@ final class SegmentWriter implements Closeable {
     private final Map<LeafReader, Segment> segments = new ConcurrentHashMap<>();
 
     private final CommitData openedAt;
+    private final MappingHistory history;
     private final IndexWriter writer;
 
     SegmentWriter(ShardFiles files, ShardStore.Settings settings, ColumnCache cache) throws IOException {
@@ -57,6 +59,7 @@ final class SegmentWriter implements Closeable {
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
+        history = new MappingHistory(openedAt.mappingHistory());
         writer = new IndexWriter(files, config());
         if (!exists) {
             try {
@@ -86,6 +89,10 @@ final class SegmentWriter implements Closeable {
         return openedAt;
     }
 
+    MappingHistory history() {
+        return history;
+    }
+
     String wishes() {
         return Wishes.of(cache, settings.index());
     }
@@ -113,7 +120,7 @@ final class SegmentWriter implements Closeable {
     private Segment segmentOf(LeafReader reader) throws IOException {
         Segment segment = segments.get(reader);
         if (segment == null) {
-            segment = new Segment(cache, settings.shard(), (SegmentReader) reader);
+            segment = new Segment(cache, settings.shard(), history, (SegmentReader) reader);
             segments.put(reader, segment);
             reader.getCoreCacheHelper()
                     .addClosedListener(_ -> segments.remove(reader).columns().release());

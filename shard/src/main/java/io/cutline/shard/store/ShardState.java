@@ -8,6 +8,7 @@ import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.part.Change;
+import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.Segment;
@@ -25,7 +26,11 @@ import org.apache.lucene.index.DirectoryReader;
 final class ShardState {
     private final int shard;
     private final ColumnCache cache;
-    private DocumentParser parser = new DocumentParser(Mapping.EMPTY);
+    private final MappingHistory history;
+
+    /** Null until the first entry. */
+    private DocumentParser parser;
+
     private volatile View view;
     private volatile Progress progress;
     private volatile Change lastChange;
@@ -34,10 +39,17 @@ final class ShardState {
     /** Tails that take no more writes, and where the shard stood after the last of them. */
     record Frozen(List<Tail> tails, Progress progress) {}
 
-    ShardState(int shard, ColumnCache cache, DirectoryReader lucene, List<Segment> segments, Progress progress) {
+    ShardState(
+            int shard,
+            ColumnCache cache,
+            MappingHistory history,
+            DirectoryReader lucene,
+            List<Segment> segments,
+            Progress progress) {
         this.shard = shard;
         this.cache = cache;
-        this.view = new View(lucene, segments, List.of(new Tail(cache, shard)));
+        this.history = history;
+        this.view = new View(lucene, segments, List.of(new Tail(cache, shard, history)));
         this.progress = progress;
         this.lastChange = Change.through(progress.maxSeqNo());
     }
@@ -60,8 +72,9 @@ final class ShardState {
 
     synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         requireOpen();
-        if (!mapping.equals(parser.mapping())) {
+        if (parser == null || !mapping.equals(parser.mapping())) {
             parser = new DocumentParser(mapping);
+            history.change(mapping, progress.maxSeqNo() + 1);
         }
         EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp);
         List<WriteResult> results = new ArrayList<>(writes.size());
@@ -108,7 +121,7 @@ final class ShardState {
         requireOpen();
         if (view.openTail().bytes() > 0) {
             List<Tail> tails = new ArrayList<>(view.tails());
-            tails.add(new Tail(cache, shard));
+            tails.add(new Tail(cache, shard, history));
             view = new View(view.lucene(), view.segments(), List.copyOf(tails));
         }
         return new Frozen(view.frozenTails(), progress);

@@ -67,7 +67,8 @@ final class Upkeep {
         // higher floor.
         long tableFloor = floorOf(progress);
         String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
-        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.wishes()));
+        String history = writer.history().encode(progress.maxSeqNo());
+        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.wishes(), history));
         committed = progress;
     }
 

@@ -15,6 +15,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -36,6 +37,11 @@ final class Draws {
                     Stream.of(Column.ID, Column.SHARD, Column.SEQ_NO),
                     MAPPING.fields().stream().map(Mapping.Field::column))
             .toList();
+
+    static final String TOO_LONG_FOR_A_KEYWORD = "red ".repeat(8192);
+
+    /** Each fits some types and not others. */
+    private static final List<Object> STRAYS = List.of("bad", 1L << 40, 0.5, true, List.of(1), Map.of("x", 1));
 
     private static final List<Long> EDGES = List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, -1L, 1L << 31, 1L << 40);
     /** The last two have the same hash. */
@@ -116,8 +122,12 @@ final class Draws {
                                 : value);
             }
         }
-        if (random.nextInt(40) == 0) {
-            source.put("long", "bad");
+        if (random.nextInt(8) == 0) {
+            String name = pick(MAPPING.fields()).name();
+            Object stray = random.nextInt(30) == 0 ? TOO_LONG_FOR_A_KEYWORD : pick(STRAYS);
+            boolean nested = name.startsWith("in.") && random.nextInt(4) > 0;
+            ObjectNode parent = nested ? source.withObjectProperty("in") : source;
+            parent.putPOJO(nested ? name.replace("in.", "") : name.replaceAll("\\..*", ""), stray);
         }
         return source.toString().getBytes(StandardCharsets.UTF_8);
     }

@@ -19,13 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A shard the plain way: every version ever written, in a list. A source that mentions "bad" is refused. */
+/** A shard the plain way: every version ever written, in a list. A write is refused if what it sends does not fit the mapping. */
 final class Model {
     static final ObjectMapper JSON = new ObjectMapper();
     private static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
 
     /** {@code source} is null for a delete. */
-    private record State(String id, Version version, ObjectNode source, Mapping mapping, long timeMillis) {}
+    private record State(String id, Version version, ObjectNode source, long timeMillis) {}
 
     private final List<State> history = new ArrayList<>();
     private final Map<String, State> newest = new HashMap<>();
@@ -104,12 +104,13 @@ final class Model {
         if (source == null && old == null) {
             return new WriteResult.NothingToDelete(version(id));
         }
-        if (source != null && source.toString().contains("bad")) {
+        ObjectNode sent = write instanceof Write.Update update && old != null ? parse(update.doc()) : source;
+        if (sent != null && !mapping.fields().stream().allMatch(field -> fits(sent, field))) {
             return failed(ErrorCode.BAD_DOCUMENT);
         }
         Version version = new Version(
                 history.size(), term, version(id).map(Version::number).orElse(0L) + 1);
-        history.add(new State(id, version, source, mapping, clockMillis));
+        history.add(new State(id, version, source, clockMillis));
         newest.put(id, history.getLast());
         WriteResult.Effect written = old == null ? WriteResult.Effect.CREATED : WriteResult.Effect.UPDATED;
         return new WriteResult.Applied(source == null ? WriteResult.Effect.DELETED : written, version);
@@ -141,6 +142,27 @@ final class Model {
         return into;
     }
 
+    private static boolean fits(ObjectNode source, Mapping.Field field) {
+        JsonNode node = source;
+        for (String step : field.name().split("\\.", -1)) {
+            if (!node.isObject()) {
+                return false;
+            }
+            node = node.path(step);
+            if (node.isNull() || node.isMissingNode()) {
+                return true;
+            }
+        }
+        return switch (field.type()) {
+            case TEXT -> node.isTextual();
+            case KEYWORD -> node.isTextual() && node.textValue().length() < Draws.TOO_LONG_FOR_A_KEYWORD.length();
+            case LONG, DATE -> node.isIntegralNumber();
+            case INTEGER -> node.isInt();
+            case DOUBLE -> node.isNumber();
+            case BOOLEAN -> node.isBoolean();
+        };
+    }
+
     private Object value(State state, Column column) {
         if (Column.HIDDEN.contains(column)) {
             return List.<Object>of(state.id(), (long) shard, state.version().seqNo())
@@ -149,7 +171,7 @@ final class Model {
         JsonNode node = state.source().at("/" + column.name().replace('.', '/'));
         if (node.isNull()
                 || node.isMissingNode()
-                || state.mapping().field(column.name()).isEmpty()) {
+                || !fits(state.source(), Draws.MAPPING.field(column.name()).orElseThrow())) {
             return null;
         }
         return switch (column.type()) {

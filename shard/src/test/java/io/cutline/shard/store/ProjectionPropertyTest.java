@@ -43,6 +43,7 @@ class ProjectionPropertyTest {
     private Draws draws;
     private LuceneShardStore store;
     private long entries;
+    private int entriesPerField;
 
     static LongStream seeds() {
         return ShardPropertyTest.seeds();
@@ -53,6 +54,7 @@ class ProjectionPropertyTest {
     void scansEqualTheModel(long seed) throws IOException {
         random = new SplittableRandom(seed);
         draws = new Draws(random, 40 << random.nextInt(6));
+        entriesPerField = 1 + 20 * (int) (seed % 3);
         boolean tight = seed % 4 == 3;
         Limits limits =
                 new Limits(tight ? 100_000L << random.nextInt(4) : 1 << 28, 1 << 20, 1 << 17, Duration.ofSeconds(20));
@@ -139,7 +141,7 @@ class ProjectionPropertyTest {
 
         void write() throws IOException {
             Shard.Stamp stamp = new Shard.Stamp(entries++, 1, 1_700_000_000_000L);
-            int fields = Math.min(Draws.MAPPING.fields().size(), 3 + (int) entries / 8);
+            int fields = Math.min(Draws.MAPPING.fields().size(), (int) entries / entriesPerField);
             Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields));
             List<Write> writes = Stream.generate(() -> draws.write(model))
                     .limit(random.nextInt(1 << random.nextInt(8)))

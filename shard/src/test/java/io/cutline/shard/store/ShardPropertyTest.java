@@ -21,8 +21,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -34,7 +36,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Three copies apply one log at their own pace, while flushing, merging, committing, losing power, failing and being
- * rebuilt from each other. A reader at any retained number, on any copy, must equal the model.
+ * rebuilt from each other. A reader at any retained number, on any copy, must equal the model. The log maps the fields one
+ * by one, and scans ask for all of them from the start.
  *
  * <p>{@code -Dcutline.seeds=N} runs more seeds, and {@code -Dcutline.firstSeed=S} starts elsewhere.
  */
@@ -59,6 +62,7 @@ class ShardPropertyTest {
     private long wallMillis = 1_700_000_000_000L;
     private int folders;
     private int rewound;
+    private int entriesPerField;
 
     static LongStream seeds() {
         long first = Long.getLong("cutline.firstSeed", 0);
@@ -70,6 +74,7 @@ class ShardPropertyTest {
     void readersEqualTheModel(long seed) {
         random = new SplittableRandom(seed);
         draws = new Draws(random, 10 << random.nextInt(9));
+        entriesPerField = 1 + 8 * (int) (seed % 4);
         try {
             for (int i = 0; i < 3; i++) {
                 copies.add(new Copy());
@@ -114,7 +119,7 @@ class ShardPropertyTest {
     private void append() throws IOException {
         wallMillis += random.nextInt(10_000, 15_000);
         Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis - random.nextInt(5_000));
-        int fields = Math.min(Draws.MAPPING.fields().size(), 3 + log.size() / 6);
+        int fields = Math.min(Draws.MAPPING.fields().size(), log.size() / entriesPerField);
         Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields));
         List<Write> writes = Stream.generate(() -> draws.write(model))
                 .limit(random.nextInt(1 << random.nextInt(9)))
@@ -165,6 +170,7 @@ class ShardPropertyTest {
         assertThat(scanner.estimate(List.of(reader))).isGreaterThanOrEqualTo(Math.min(1, expected.size()));
 
         checkResume(anyCopy(), spec, seqNo, expected);
+        checkChanges(copy, reader, floor + (seqNo - floor) / 2);
         if (held.size() > 20) {
             Held old = held.remove();
             assertThat(Scans.rows(old.scanner(), old.reader(), -1))
@@ -172,6 +178,25 @@ class ShardPropertyTest {
                     .isEqualTo(old.rows());
             old.reader().close();
         }
+    }
+
+    private void checkChanges(Copy copy, ShardReader reader, long since) {
+        List<List<Object>> before = model.rowsAt(since, Draws.COLUMNS);
+        List<List<Object>> after = model.rowsAt(reader.seqNo(), Draws.COLUMNS);
+        long[] seqNos = new long[SHARD + 1];
+        seqNos[SHARD] = since;
+        Scanner changes = copy.store.scanner(INDEX, ScanSpec.changes(Draws.COLUMNS, new ScanSpec.Since(seqNos)));
+        assertThat(Scans.rows(changes, reader, -1))
+                .as("changes from %d to %d", since, reader.seqNo())
+                .isEqualTo(Stream.concat(onlyIn(before, after, -1), onlyIn(after, before, 1))
+                        .toList());
+    }
+
+    private static Stream<List<Object>> onlyIn(List<List<Object>> rows, List<List<Object>> others, long sign) {
+        Set<List<Object>> common = new HashSet<>(others);
+        return rows.stream()
+                .filter(row -> !common.contains(row))
+                .map(row -> Stream.concat(row.stream(), Stream.of(sign)).toList());
     }
 
     private void checkResume(Copy other, ScanSpec spec, long seqNo, List<List<Object>> expected) throws IOException {

@@ -1,0 +1,40 @@
+# Fields that are mapped late
+
+**The problem.** A document's values were parsed once, by the mapping of the moment. A field that was mapped afterwards was NULL in
+every earlier document, though `_source` had it, and no error said so. An outside check found it. Our own model of a shard had the same
+rule written into it, so the property tests agreed with the code.
+
+**What we chose.** A column's value depends on the document's source and the column, and on nothing else: not on when the field was
+mapped, on what a copy has applied, or on the cut. It is the value that a write of that source would store, or NULL if that field would
+refuse the write. What a segment holds for a field is only a faster way to the same value.
+
+- A scan already names each column and its SQL type. It now also says whether the field is `text`, since a string of over 32,766 bytes fits
+  `text` and not `keyword`. So a copy that has never heard of the field answers like any other.
+- Each shard notes the sequence number from which it parsed each field ([`MappingHistory`](../shard/src/main/java/io/cutline/shard/part/MappingHistory.java)),
+  and commits that with its segments. Rows lie in sequence order, so the rows that lack a field are the first of a tail or segment, whatever
+  has been merged. A history that is missing, as in an older commit, makes all rows be read from their sources, which is slow and right.
+- [`Part`](../shard/src/main/java/io/cutline/shard/part/Part.java) parses those rows' sources when a column is built or text is read. The column
+  cache, projections and change scans all read through it. A cached column or answer never needs to be dropped, because no value ever changes.
+
+**What we did not choose.** None of these was built.
+
+| option | why not |
+| --- | --- |
+| Write the earlier documents again, through the log | It changes sequence numbers and versions, competes with writes, and gives NULL at every cut until it ends. |
+| Rewrite segments before the mapping is acknowledged | A copy that is down or behind would still lack the field, so it needs reading from sources as well. |
+| Let a copy decline until the mapping is in its log | The metadata has the field before any group does, so queries would fail while a group has no leader. |
+| Parse the source wherever a stored value is missing | It needs no history, but every NULL of every sparse field would cost a parse. |
+
+**Updates.** An update parses the merged source. An old value that does not fit would have failed every later update of that document,
+as it does in OpenSearch. Now only what the update sends must fit. The rest stays in the source, and NULL in its column.
+
+**Backups.** A restore grows the mapping from file to file, by each document's width. That was the position of its last column that is not
+NULL, which no longer works: a document may fit a later field and not an earlier one. It is now the number of leading fields that it fits.
+The restore's comparison leaves widths out of what it reads back, so it does not depend on how a backup counted them.
+
+**What it costs.** Mapping a field costs nothing. Building its column parses each earlier source, again after an eviction, a merge or a
+restart. `text` has no cached column, so reading or matching it parses the earlier sources at every query.
+
+**What was run.** The model now gives every mapped column to every document. The random writes hold values of the wrong kind, scans ask for
+fields that the log has yet to map, and change scans are compared with the model too. All 24 seeds of the two property tests failed before
+the change, and so did the three tests of `LateFieldsTest` on real nodes.
