@@ -89,7 +89,7 @@ public final class ClusterNode implements AutoCloseable {
                 .baseUnit("bytes")
                 .register(meters);
         discovery.start(catalog::leader);
-        catalog.start();
+        catalog.start(keeper::hasClosed);
     }
 
     private <T extends AutoCloseable> T own(T part) {

@@ -8,11 +8,14 @@ import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.recovery.Assignment;
 import io.cutline.cluster.recovery.Keeper;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The copies that this node should hold. The metadata's own copy goes by the roster, since it must open before there can be a leader. A
@@ -37,6 +40,10 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
                 index.groupsOn(self).forEach(group -> copies.put(group.id(), new Assignment(group, opener)));
             }
         }
-        return new Known(copies, joined);
+        Set<UUID> deleted = state.deletions().values().stream()
+                .flatMap(deletion -> deletion.groups().stream())
+                .map(GroupInfo::id)
+                .collect(Collectors.toSet());
+        return new Known(copies, joined, deleted);
     }
 }

@@ -9,6 +9,7 @@ import io.cutline.cluster.placement.Layout;
 import io.cutline.cluster.recovery.CopyCalls;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
@@ -40,8 +41,11 @@ import org.slf4j.LoggerFactory;
 public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterAdmin.class);
     private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
+    /** Time for a failover of the metadata, and then for a silent node's lease to lapse. */
+    private static final Duration DELETE_LIMIT = Duration.ofSeconds(20);
+
     private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
-    private static final Duration LOOK_FOR_OPEN_EVERY = Duration.ofMillis(10);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(10);
     private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
 
     /** Puts the metadata's version past any that a node out of reach may have seen. */
@@ -88,7 +92,29 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> deleteIndex(String name) {
-        return run(() -> change(new Command.DeleteIndex(name)));
+        return run(() -> awaitDeleted(name, new Command.DeleteIndex(name)));
+    }
+
+    /** The metadata's leader finishes a deletion, so that it needs neither this call nor this node. */
+    private void awaitDeleted(String name, Command command) throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        long version = metadata.submit(command).get();
+        ClusterState state = metadata.state().version() >= version
+                ? metadata.state()
+                : metadata.syncPatiently().get();
+        Optional<UUID> awaited = beingDeleted(state, name);
+        while (awaited.isPresent() && beingDeleted(state, name).equals(awaited)) {
+            if (System.nanoTime() - start > DELETE_LIMIT.toNanos()) {
+                throw ErrorCode.UNAVAILABLE.error(state.describeDeletion(name));
+            }
+            Thread.sleep(LOOK_EVERY);
+            state = metadata.state();
+        }
+        metadata.spread(state.version()).get();
+    }
+
+    private static Optional<UUID> beingDeleted(ClusterState state, String name) {
+        return Optional.ofNullable(state.deletions().get(name)).map(Deletion::index);
     }
 
     @Override
@@ -123,6 +149,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> acceptDataLoss(String name) {
         return run(() -> {
             ClusterState state = metadata.syncPatiently().get();
+            Optional<UUID> deleted = beingDeleted(state, name);
+            if (deleted.isPresent()) {
+                LOG.warn("An operator lets the deletion of index [{}] finish without its groups being fenced", name);
+                awaitDeleted(name, new Command.ForceDeletion(deleted.get()));
+                return;
+            }
             IndexInfo index = state.requireIndex(name);
             Survey survey =
                     new Survey(state, true, copies.ask(state.nodes().keySet()).get());
@@ -229,7 +261,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 throw ErrorCode.UNAVAILABLE.error(
                         "index [", name, "] exists, but some of its shards have no leader yet");
             }
-            Thread.sleep(LOOK_FOR_OPEN_EVERY);
+            Thread.sleep(LOOK_EVERY);
         }
         return metadata.spread(metadata.state().version()).get().requireIndex(name);
     }
@@ -240,7 +272,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         ClusterState state = metadata.syncPatiently().get();
         while (!state.nodes().keySet().containsAll(state.metadata().members())
                 && System.nanoTime() - start < FOUNDERS_LIMIT.toNanos()) {
-            Thread.sleep(LOOK_FOR_OPEN_EVERY);
+            Thread.sleep(LOOK_EVERY);
             state = metadata.syncPatiently().get();
         }
         return state;

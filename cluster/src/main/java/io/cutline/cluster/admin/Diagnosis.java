@@ -40,6 +40,7 @@ final class Diagnosis {
             fatal.add("the metadata has no leader that this node can reach");
         }
         state.indices().values().forEach(this::examine);
+        state.deletions().keySet().forEach(name -> lesser.add(state.describeDeletion(name)));
         Health.Status status =
                 !fatal.isEmpty() ? Health.Status.RED : !lesser.isEmpty() ? Health.Status.YELLOW : Health.Status.GREEN;
         return new Health(

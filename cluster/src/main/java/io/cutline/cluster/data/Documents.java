@@ -50,9 +50,17 @@ public final class Documents {
         }
         return context.catalog()
                 .sync()
-                .thenApply(state -> state.index(name)
+                .thenApply(state -> Optional.of(state.requireIndex(name))
                         .filter(IndexInfo::open)
                         .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]")));
+    }
+
+    /**
+     * As {@link #resolve}, for a caller that answers from the metadata alone. Writes and real-time reads need no lease, since
+     * the groups of a deleted index are fenced.
+     */
+    public CompletableFuture<IndexInfo> describe(String name) {
+        return context.catalog().leased().thenCompose(_ -> resolve(name));
     }
 
     /**

@@ -4,6 +4,7 @@ import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.Leaders.Leader;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
@@ -63,8 +64,10 @@ final class LeaderCall {
         Optional<Leader> leader = context.leaders().of(group.id());
         Optional<GroupInfo> placement = placement();
         if (placement.isEmpty()) {
+            ClusterState state = context.catalog().state();
             if (unansweredAfter.isEmpty()
-                    && context.catalog().state().index(index.name()).isEmpty()) {
+                    && state.index(index.name()).isEmpty()
+                    && !state.deletions().containsKey(index.name())) {
                 result.completeExceptionally(ErrorCode.INDEX_NOT_FOUND.error("no such index [", index.name(), "]"));
             } else {
                 giveUp("its index was deleted or replaced");

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** A change to the metadata. Every voter applies it alike, so choices such as placement are made before it is logged. */
 public sealed interface Command {
@@ -26,7 +28,12 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return new ClusterState(
-                    Math.max(state.version(), lastVersion), state.nodes(), state.indices(), group, state.users());
+                    Math.max(state.version(), lastVersion),
+                    state.nodes(),
+                    state.indices(),
+                    group,
+                    state.users(),
+                    state.deletions());
         }
     }
 
@@ -71,6 +78,7 @@ public sealed interface Command {
     record CreateIndex(IndexInfo index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
+            state.requireNoDeletion(index.name());
             if (state.index(index.name()).isPresent()) {
                 throw ErrorCode.INDEX_EXISTS.error("index [", index.name(), "] already exists");
             }
@@ -82,11 +90,14 @@ public sealed interface Command {
         }
     }
 
+    /** Begins a deletion, unless one is under way. */
     @Tag(5)
     record DeleteIndex(String index) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            return state.withoutIndex(state.requireIndex(index).name());
+            return state.deletions().containsKey(index)
+                    ? state
+                    : state.withoutIndex(index).withDeletion(index, Deletion.of(state.requireIndex(index)));
         }
     }
 
@@ -150,6 +161,33 @@ public sealed interface Command {
             }
             return state.withUsers(users);
         }
+    }
+
+    /** Lets the deletion of the index with this uuid finish although its groups are not fenced. */
+    @Tag(11)
+    record ForceDeletion(UUID index) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return nameOfDeleted(state, index)
+                    .map(name ->
+                            state.withDeletion(name, state.deletions().get(name).asForced()))
+                    .orElse(state);
+        }
+    }
+
+    /** Frees the name of the index with this uuid. */
+    @Tag(12)
+    record FinishDeletion(UUID index) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            return nameOfDeleted(state, index).map(state::withoutIndex).orElse(state);
+        }
+    }
+
+    private static Optional<String> nameOfDeleted(ClusterState state, UUID index) {
+        return state.deletions().keySet().stream()
+                .filter(name -> state.deletions().get(name).index().equals(index))
+                .findFirst();
     }
 
     private static NodeInfo requireNode(ClusterState state, String node) {

@@ -4,6 +4,8 @@ import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Tag;
 import java.time.Duration;
+import java.util.Set;
+import java.util.UUID;
 
 /** The calls that only the metadata's leader answers. Any other node fails them with UNAVAILABLE. */
 final class MetadataCalls {
@@ -16,8 +18,15 @@ final class MetadataCalls {
         static final Stamp NONE = new Stamp(0, 0);
     }
 
-    /** The caller says how long it will wait, since it may not know yet how large the cluster has become. */
-    record Poll(NodeInfo node, Stamp held, long holdMillis) {}
+    /**
+     * The caller says how long it will wait, since it may not know yet how large the cluster has become.
+     *
+     * @param closed the indices that the caller knows to be deleted, and of which it has no copy open
+     */
+    record Poll(NodeInfo node, Stamp held, long holdMillis, Set<UUID> closed) {}
+
+    /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
+    record Answer(News news, long leaseMillis) {}
 
     sealed interface News {}
 
@@ -36,7 +45,10 @@ final class MetadataCalls {
     record NameTaken(String address) implements News {}
 
     /** Answered when there is a state newer than the caller's, or after its hold. */
-    static final Rpc<Poll, News> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, News.class);
+    static final Rpc<Poll, Answer> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, Answer.class);
+
+    /** A poll that another node passes on. It is answered at once, and is no heartbeat. */
+    static final Rpc<Poll, Answer> RENEW = Rpc.of("meta.renew", Rpc.Lane.CONTROL, Poll.class, Answer.class);
 
     /** Takes the caller's stamp. Answered at once, after a quorum has confirmed the leader. */
     static final Rpc<Stamp, News> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, News.class);

@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
@@ -10,15 +11,20 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * This node's view of the metadata, and its way to change it. The first state that it shows was confirmed by a quorum after this
@@ -33,6 +39,10 @@ public final class MetadataClient implements Catalog {
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
 
+    /** Any node passes this on to the leader that it knows, for a caller that cannot reach that leader. */
+    private static final Rpc<MetadataCalls.Poll, MetadataCalls.Answer> RELAY =
+            Rpc.of("meta.relay", Rpc.Lane.CONTROL, MetadataCalls.Poll.class, MetadataCalls.Answer.class);
+
     private record Edition(MetadataCalls.Stamp stamp, ClusterState state) {}
 
     private final NodeInfo self;
@@ -42,8 +52,12 @@ public final class MetadataClient implements Catalog {
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private final Lease lease;
     private volatile Edition edition = new Edition(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
+    private volatile Predicate<UUID> hasClosed = _ -> false;
+    private CompletableFuture<?> relayed = CompletableFuture.completedFuture(null);
+    private int nextRelay;
     private int nextCandidate;
     private int misses;
     private int nameRefusals;
@@ -55,9 +69,17 @@ public final class MetadataClient implements Catalog {
         this.transport = transport;
         this.scheduler = scheduler;
         this.voters = voters;
+        lease = new Lease(scheduler);
+        transport.serve(
+                RELAY,
+                (_, poll) -> leader.map(node -> transport.call(node, MetadataCalls.RENEW, poll, SYNC_TIMEOUT))
+                        .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error(
+                                "node ", self.name(), " knows no leader of the metadata"))));
     }
 
-    public void start() {
+    /** {@code hasClosed} says of a group that is being deleted whether this node has no copy of it open, and will open none. */
+    public void start(Predicate<UUID> hasClosed) {
+        this.hasClosed = hasClosed;
         scheduler.execute(this::poll);
     }
 
@@ -84,6 +106,11 @@ public final class MetadataClient implements Catalog {
     @Override
     public ClusterState state() {
         return edition.state();
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> leased() {
+        return lease.held().thenApply(_ -> state());
     }
 
     @Override
@@ -159,27 +186,65 @@ public final class MetadataClient implements Catalog {
         }
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
         Edition base = edition;
+        CompletableFuture<Void> heard = base.state().version() == 0
+                ? transport
+                        .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
+                        .thenAcceptAsync(news -> hear(base, news), scheduler)
+                : ask(node, MetadataCalls.POLL);
+        if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut()) {
+            renewThroughAnother(candidates);
+        }
+        heard.whenCompleteAsync(
+                (_, failure) -> {
+                    leader = failure == null ? Optional.of(node) : Optional.empty();
+                    // After a miss, go on from the node that missed: coming straight back to it may cost
+                    // another timeout.
+                    nextCandidate = candidates.indexOf(node) + 1;
+                    misses = failure == null ? 0 : misses + 1;
+                    scheduler.schedule(
+                            failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
+                },
+                scheduler);
+    }
+
+    private CompletableFuture<Void> ask(String node, Rpc<MetadataCalls.Poll, MetadataCalls.Answer> rpc) {
+        Edition base = edition;
         Pace pace = Pace.of(base.state());
-        CompletableFuture<MetadataCalls.News> reply = base.state().version() == 0
-                ? transport.call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
-                : transport.call(
-                        node,
-                        MetadataCalls.POLL,
-                        new MetadataCalls.Poll(self, base.stamp(), pace.hold().toMillis()),
-                        pace.silent());
-        reply.thenAcceptAsync(news -> hear(base, news), scheduler)
-                .whenCompleteAsync(
-                        (_, failure) -> {
-                            leader = failure == null ? Optional.of(node) : Optional.empty();
-                            // After a miss, go on from the node that missed: coming straight back to it may cost
-                            // another timeout.
-                            nextCandidate = candidates.indexOf(node) + 1;
-                            misses = failure == null ? 0 : misses + 1;
-                            scheduler.schedule(
-                                    failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates),
-                                    this::poll);
+        Collection<Deletion> deletions = base.state().deletions().values();
+        Set<UUID> closed = deletions.stream()
+                .filter(deletion ->
+                        deletion.groups().stream().map(GroupInfo::id).allMatch(hasClosed))
+                .map(Deletion::index)
+                .collect(Collectors.toCollection(TreeSet::new));
+        // Clients may be waiting for this poll's lease, or for the next poll's word that the copies have closed.
+        Duration hold = lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
+        long askedNanos = scheduler.nanoTime();
+        return transport
+                .call(node, rpc, new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed), pace.silent())
+                .thenAcceptAsync(
+                        answer -> {
+                            hear(base, answer.news());
+                            lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
+                            // It may have been deposed without knowing, so the other voters get their turn.
+                            if (joined.isDone() && answer.leaseMillis() < Lease.LENGTH.toMillis() / 2) {
+                                throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");
+                            }
                         },
                         scheduler);
+    }
+
+    /** One broken link must not cost this node its lease. A leader is in touch with a majority, so some voter can reach it. */
+    private void renewThroughAnother(List<String> candidates) {
+        if (relayed.isDone()) {
+            relayed = ask(candidates.get(Math.floorMod(nextRelay, candidates.size())), RELAY)
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                if (failure != null) {
+                                    nextRelay++;
+                                }
+                            },
+                            scheduler);
+        }
     }
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */

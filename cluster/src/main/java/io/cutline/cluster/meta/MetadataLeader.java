@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.placement.Planner;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.CutlineException;
@@ -22,11 +23,12 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The work of the metadata's leader in one term: spreading the state, watching the nodes, and planning. It runs on the scheduler's thread. */
+/** The work of the metadata's leader in one term: spreading the state, watching the nodes, finishing deletions, and planning. It runs on the scheduler's thread. */
 final class MetadataLeader {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataLeader.class);
     private static final long PAUSED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final long CONFIRM_EVERY_NANOS = Duration.ofMillis(500).toNanos();
     static final Duration TICK = Duration.ofMillis(100);
 
     /** A change wakes every poll, and a thousand answers at once would hold up clock probes and votes. */
@@ -47,10 +49,13 @@ final class MetadataLeader {
     private final Duration rebuildAfter;
     private final RandomGenerator random;
     private final Heartbeats heartbeats;
+    private final Grants grants;
     private final Editions editions = new Editions();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
+    private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
+    private long confirmAtNanos;
     private PlanInput needsNoPlan = new PlanInput(0, Set.of());
     private long lastTickNanos;
     private long reviewedNanos;
@@ -67,6 +72,8 @@ final class MetadataLeader {
         reviewedNanos = lastTickNanos;
         refilledNanos = lastTickNanos;
         heartbeats = new Heartbeats(lastTickNanos);
+        grants = new Grants(lastTickNanos);
+        confirmAtNanos = lastTickNanos;
     }
 
     boolean stillLeads() {
@@ -78,13 +85,15 @@ final class MetadataLeader {
         return copy.state().version() > 0;
     }
 
-    CompletableFuture<MetadataCalls.News> poll(MetadataCalls.Poll poll) {
+    CompletableFuture<MetadataCalls.Answer> poll(MetadataCalls.Poll poll) {
         long now = scheduler.nanoTime();
         Optional<String> rival = heartbeats.rival(poll.node(), copy.state(), now);
         if (rival.isPresent()) {
-            return CompletableFuture.completedFuture(new MetadataCalls.NameTaken(rival.get()));
+            return CompletableFuture.completedFuture(
+                    new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0));
         }
         heartbeats.heard(poll.node(), poll.held().version(), now);
+        grants.asked(poll.node().name(), poll.closed(), now);
         if (Pace.of(copy.state()).reviewGap().isZero()) {
             releaseSpreads();
         }
@@ -92,7 +101,22 @@ final class MetadataLeader {
         if (!answer(held, now)) {
             polls.add(held);
         }
-        return held.released().thenApply(_ -> editions.newsFor(poll.held(), copy.state()));
+        return held.released().thenApply(_ -> answerTo(poll, now));
+    }
+
+    CompletableFuture<MetadataCalls.Answer> renew(MetadataCalls.Poll poll) {
+        long now = scheduler.nanoTime();
+        grants.asked(poll.node().name(), poll.closed(), now);
+        return CompletableFuture.completedFuture(answerTo(poll, now));
+    }
+
+    private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
+        ClusterState state = copy.state();
+        // A copy that leads alone from an old disk is its own quorum, but it is behind its callers.
+        Duration lease = state.version() < poll.held().version()
+                ? Duration.ZERO
+                : grants.grant(poll.node().name(), askedNanos, state);
+        return new MetadataCalls.Answer(editions.newsFor(poll.held(), state), lease.toMillis());
     }
 
     private boolean answer(Held poll, long now) {
@@ -142,6 +166,7 @@ final class MetadataLeader {
             heartbeats.listenAfresh(now);
         }
         lastTickNanos = now;
+        confirmIfDue(now);
         if (now - refilledNanos >= TICK.toNanos()) {
             refilledNanos = now;
             answersLeft = ANSWERS_PER_TICK;
@@ -150,6 +175,22 @@ final class MetadataLeader {
         if (now - reviewedNanos >= Pace.of(copy.state()).reviewGap().toNanos()) {
             reviewedNanos = now;
             review(now);
+        }
+    }
+
+    /** Leases count from the last confirmation, so that one round of messages serves all the polls. */
+    private void confirmIfDue(long now) {
+        if (confirmation.isDone() && now - confirmAtNanos >= 0) {
+            confirmAtNanos = now + CONFIRM_EVERY_NANOS;
+            confirmation = copy.raft()
+                    .confirmLeadership(term)
+                    .thenAcceptAsync(
+                            confirmed -> {
+                                if (confirmed) {
+                                    grants.confirmed(now);
+                                }
+                            },
+                            scheduler);
         }
     }
 
@@ -171,6 +212,10 @@ final class MetadataLeader {
             corrections.forEach(
                     node -> LOG.info("Node {} at {} is {}", node.name(), node.transport(), node.up() ? "up" : "down"));
             return Optional.of(new Command.SeeNodes(corrections));
+        }
+        Optional<Deletion> finished = grants.finished(state, now);
+        if (finished.isPresent()) {
+            return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
         PlanInput input = new PlanInput(state.version(), heartbeats.downFor(rebuildAfter, state, now));
         List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : Planner.plan(state, input.gone(), random);

@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  *
  * @param indices those that are new, or differ in more than their groups
  * @param users all of them, if any has changed
+ * @param deletions likewise
  */
 record StateDelta(
         long version,
@@ -27,7 +29,8 @@ record StateDelta(
         List<String> goneIndices,
         List<GroupChange> groups,
         GroupInfo metadata,
-        Optional<Map<String, User>> users) {
+        Optional<Map<String, User>> users,
+        Optional<Map<String, Deletion>> deletions) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -46,7 +49,8 @@ record StateDelta(
                 gone(from.indices(), to.indices()),
                 groups,
                 to.metadata(),
-                Optional.of(to.users()).filter(users -> !users.equals(from.users())));
+                Optional.of(to.users()).filter(users -> !users.equals(from.users())),
+                Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -75,6 +79,12 @@ record StateDelta(
                 groups.isEmpty() ? from.indices() : from.withChanges(groups).indices());
         goneIndices.forEach(newIndices::remove);
         indices.forEach(index -> newIndices.put(index.name(), index));
-        return new ClusterState(version, newNodes, newIndices, metadata, users.orElse(from.users()));
+        return new ClusterState(
+                version,
+                newNodes,
+                newIndices,
+                metadata,
+                users.orElse(from.users()),
+                deletions.orElse(from.deletions()));
     }
 }

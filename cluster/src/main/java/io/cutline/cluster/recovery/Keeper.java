@@ -37,8 +37,12 @@ public final class Keeper implements AutoCloseable {
 
     /** What this node should hold. */
     public interface Duties {
-        /** By group. It may be on hearsay, unless {@code complete}: then the metadata itself says that there are no others. */
-        record Known(Map<UUID, Assignment> copies, boolean complete) {}
+        /**
+         * By group. It may be on hearsay, unless {@code complete}: then the metadata itself says that there are no others.
+         *
+         * @param deleted the groups of the indices that are being deleted, which will never be among the copies again
+         */
+        record Known(Map<UUID, Assignment> copies, boolean complete, Set<UUID> deleted) {}
 
         Known now();
     }
@@ -49,7 +53,7 @@ public final class Keeper implements AutoCloseable {
     private final NavigableMap<UUID, KeptCopy> copies = new ConcurrentSkipListMap<>();
     private final ThreadScheduler reconciler = new ThreadScheduler("keeper");
     private final ThreadScheduler scrubber = new ThreadScheduler("scrubber");
-    private Duties.Known applied = new Duties.Known(Map.of(), false);
+    private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
     private boolean closed;
 
     public Keeper(Transport transport, MetadataClient metadata, DataFolder folder, Duties duties) {
@@ -86,6 +90,14 @@ public final class Keeper implements AutoCloseable {
                     .forEach(group -> copy(group).drop());
         }
         applied = known;
+    }
+
+    /** Whether the group is being deleted, and this node has no copy of it open and will open none. Never waits. */
+    public boolean hasClosed(UUID group) {
+        return applied.deleted().contains(group)
+                && Optional.ofNullable(copies.get(group))
+                        .map(KeptCopy::hasEnded)
+                        .orElse(true);
     }
 
     private KeptCopy copy(UUID group) {

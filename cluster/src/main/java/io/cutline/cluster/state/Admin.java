@@ -15,6 +15,10 @@ public interface Admin {
     /** Completes when the index takes writes. Fails with BAD_INDEX_NAME, INDEX_EXISTS or BAD_REQUEST. */
     CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping);
 
+    /**
+     * Completes when no node can take a write to the index or answer from it. If that takes too long it fails with
+     * UNAVAILABLE, and the {@link Deletion} goes on by itself.
+     */
     CompletableFuture<Void> deleteIndex(String name);
 
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
@@ -34,7 +38,8 @@ public interface Admin {
     /**
      * Lets each group of the index that has no leader go on with the copies on the nodes that are up, or empty if there
      * are none. Acknowledged writes may be lost, so the index gets a new epoch. It gets one too if every group has a
-     * leader, which is the way out when a leader has come back without some of its writes.
+     * leader, which is the way out when a leader has come back without some of its writes. If the index is being deleted, the
+     * deletion stops waiting for its groups to be fenced.
      */
     CompletableFuture<Void> acceptDataLoss(String index);
 

@@ -7,6 +7,14 @@ public interface Catalog {
     /** The newest state that has reached this node. Never waits, and is the same object until it changes. */
     ClusterState state();
 
+    /**
+     * A state without any index whose deletion was acknowledged before this call, so that its indices may be read. That
+     * usually takes no message and no time. Fails with UNAVAILABLE once the node has long been out of touch.
+     */
+    default CompletableFuture<ClusterState> leased() {
+        return sync();
+    }
+
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
 }

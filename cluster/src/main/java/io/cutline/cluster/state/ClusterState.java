@@ -16,24 +16,27 @@ import java.util.stream.Stream;
  * One version of the metadata. Each node holds a copy, which may lag. The maps are by name, and in its order.
  *
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
+ * @param deletions the indices that are being deleted. They are not among {@code indices}
  */
 public record ClusterState(
         long version,
         Map<String, NodeInfo> nodes,
         Map<String, IndexInfo> indices,
         GroupInfo metadata,
-        Map<String, User> users) {
+        Map<String, User> users,
+        Map<String, Deletion> deletions) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
 
     public ClusterState {
         nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
         indices = Collections.unmodifiableMap(new TreeMap<>(indices));
         users = Collections.unmodifiableMap(new TreeMap<>(users));
+        deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
     }
 
-    /** A state without users. */
+    /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of());
+        this(version, nodes, indices, metadata, Map.of(), Map.of());
     }
 
     /** A state that no group replicates. */
@@ -45,8 +48,29 @@ public record ClusterState(
         return Optional.ofNullable(indices.get(name));
     }
 
-    /** The index, or INDEX_NOT_FOUND. */
+    /**
+     * Fails with UNAVAILABLE while an index of this name is being deleted. It would be untrue to say that there is none, as
+     * nodes out of reach may still be taking writes to it.
+     */
+    public void requireNoDeletion(String name) {
+        if (deletions.containsKey(name)) {
+            throw ErrorCode.UNAVAILABLE.error(describeDeletion(name));
+        }
+    }
+
+    /** In plain words, what one of the {@link #deletions} waits for. */
+    public String describeDeletion(String name) {
+        List<String> away = deletions.get(name).unfenced(node -> isUp(node) || !nodes.containsKey(node));
+        return away.isEmpty()
+                ? "index [%s] is being deleted, which ends once no node can answer from it".formatted(name)
+                : ("index [%s] is being deleted, which waits for nodes %s, as they may still take writes to it. "
+                                + "If they are gone for good, run: cutline admin accept-data-loss %s")
+                        .formatted(name, away, name);
+    }
+
+    /** The index, or INDEX_NOT_FOUND, or UNAVAILABLE while it is being deleted. */
     public IndexInfo requireIndex(String name) {
+        requireNoDeletion(name);
         return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
     }
 
@@ -86,23 +110,30 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users);
+        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users);
+        return new ClusterState(version, newNodes, indices, metadata, users, deletions);
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers);
+        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users);
+        return new ClusterState(version, nodes, changed, metadata, users, deletions);
     }
 
+    public ClusterState withDeletion(String name, Deletion deletion) {
+        Map<String, Deletion> changed = new TreeMap<>(deletions);
+        changed.put(name, deletion);
+        return new ClusterState(version, nodes, indices, metadata, users, changed);
+    }
+
+    /** Without the index of this name, or its deletion. */
     public ClusterState withoutIndex(String name) {
         return withOnly(other -> !other.equals(name));
     }
@@ -111,7 +142,9 @@ public record ClusterState(
     public ClusterState withOnly(Predicate<String> names) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users);
+        Map<String, Deletion> pending = new TreeMap<>(deletions);
+        pending.keySet().removeIf(names.negate());
+        return new ClusterState(version, nodes, changed, metadata, users, pending);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -122,6 +155,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata), users);
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions);
     }
 }

@@ -78,7 +78,7 @@ class FoundersTest {
                     new CopyCalls(leader),
                     new Census(leader, scheduler),
                     new Documents(leader, scheduler, client))) {
-                client.start();
+                client.start(_ -> true);
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.leader().isPresent());
                 admin.createIndex("orders", new IndexSettings(3, 2, 100), Mapping.EMPTY);

@@ -34,6 +34,8 @@ class MetadataMachineTest {
         MetadataMachine.Request delete = request(new Command.DeleteIndex("a"));
         apply(machine, create("a", Mapping.EMPTY));
         Object outcome = apply(machine, delete);
+        UUID deleted = machine.state().deletions().get("a").index();
+        apply(machine, request(new Command.FinishDeletion(deleted)));
         apply(machine, create("a", Mapping.EMPTY));
         while (machine.durable().equals(Machine.Position.NONE)) {
             apply(machine, new MetadataMachine.Post(new byte[] {1}));
@@ -48,7 +50,7 @@ class MetadataMachineTest {
         MetadataMachine rebuilt = new MetadataMachine(other, () -> {});
         assertThat(apply(rebuilt, delete)).isEqualTo(outcome);
         assertThat(rebuilt.state()).isEqualTo(machine.state());
-        assertThat(rebuilt.state().version()).isEqualTo(3);
+        assertThat(rebuilt.state().version()).isEqualTo(4);
         assertThat(rebuilt.bulletin()).containsExactly(1);
     }
 

@@ -52,7 +52,7 @@ public final class IndexEndpoints {
     }
 
     private Reply describe(Request request, String... parts) {
-        IndexInfo index = documents.resolve(request.segment("index")).join();
+        IndexInfo index = documents.describe(request.segment("index")).join();
         ObjectNode description = Json.object();
         description.set("mappings", MappingJson.render(index.mapping()));
         description.set("settings", SettingsJson.render(index));

@@ -86,6 +86,7 @@ public final class Binder {
     }
 
     IndexInfo index(String name, int at) {
+        state.requireNoDeletion(name);
         IndexInfo index = state.index(name)
                 .orElseThrow(() -> new SqlException(
                         ErrorCode.INDEX_NOT_FOUND,

@@ -15,10 +15,16 @@ import io.cutline.sql.parse.Token;
 import io.cutline.sql.plan.Planner;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
-/** A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog. */
+/**
+ * A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog.
+ *
+ * @param listsIndices whether it holds the catalog's rows about which indices and fields there are
+ */
 record Compiled(
         Statement.Mode mode,
         Plan plan,
@@ -26,7 +32,8 @@ record Compiled(
         List<Type> parameterTypes,
         List<String> settings,
         List<IndexInfo> indices,
-        boolean readsCatalog) {
+        boolean readsCatalog,
+        boolean listsIndices) {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 
     /** The tokens must be those of a {@link Statement.Read}. */
@@ -38,7 +45,12 @@ record Compiled(
                 .max()
                 .orElse(0);
         List<Type> undeclared = Collections.nCopies(Math.max(0, mentioned - declared.size()), Type.UNKNOWN);
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state, tables);
+        Set<String> found = new HashSet<>();
+        BaseTables noting = (name, readable) -> {
+            found.add(name);
+            return tables.find(name, readable);
+        };
+        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state, noting);
         return new Compiled(
                 read.mode(),
                 Planner.plan(bound.rows()),
@@ -46,7 +58,8 @@ record Compiled(
                 bound.parameterTypes(),
                 bound.settings(),
                 bound.indices(),
-                bound.readsCatalog());
+                bound.readsCatalog(),
+                found.stream().anyMatch(NodeTables.SCHEMA::contains));
     }
 
     /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */

@@ -10,8 +10,10 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -24,6 +26,8 @@ final class Compiler {
     private static final int MAX_CACHED_TOKENS = 2_000;
     private static final int MAX_CACHED_KEY_LENGTH = 32_000;
     private static final int MAX_WAITING = 2_000;
+    private static final Set<ErrorCode> MAY_BE_OUT_OF_DATE =
+            EnumSet.of(ErrorCode.INDEX_NOT_FOUND, ErrorCode.UNDEFINED_COLUMN, ErrorCode.UNAVAILABLE);
     private static final long STACK_BYTES = 64L << 20;
 
     /** @param lifted the values of the parameters that stand for literals. Either all do or none */
@@ -77,14 +81,17 @@ final class Compiler {
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
     Planned compile(List<Token> tokens, List<Type> declared, Watch watch) {
         ClusterState known = catalog.state();
+        Planned planned;
         try {
-            return compile(tokens, declared, known, watch);
+            planned = compile(tokens, declared, known, watch);
         } catch (CutlineException e) {
-            if (e.code() != ErrorCode.INDEX_NOT_FOUND && e.code() != ErrorCode.UNDEFINED_COLUMN) {
+            if (!MAY_BE_OUT_OF_DATE.contains(e.code())) {
                 throw e;
             }
             return compile(tokens, declared, watch.await(catalog.sync().copy()), watch);
         }
+        ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.leased()) : known;
+        return leased.version() == known.version() ? planned : compile(tokens, declared, leased, watch);
     }
 
     private Planned compile(List<Token> tokens, List<Type> declared, ClusterState state, Watch watch) {

@@ -19,10 +19,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** The catalog's base tables, from what this node has in memory. */
 record NodeTables(Cuts cuts, Activity activity, InstantSource clock, Caller caller) implements BaseTables {
+    /** The tables that say what exists. The others say how this node is, which it can tell while it is out of touch too. */
+    static final Set<String> SCHEMA = Set.of("indices", "fields");
+
     /** PostgreSQL keeps lower oids for itself. */
     private static final long FIRST_OID = 16_384;
 

@@ -118,7 +118,7 @@ final class Queries implements QueryResult.Owner {
             try {
                 if (indices.isPresent()) {
                     Snapshot snapshot = transaction.snapshot(indices.get(), watch);
-                    if (indicesOf(query).isPresent()) {
+                    if (stillFits(query, snapshot, watch)) {
                         return snapshot;
                     }
                     snapshot.close();
@@ -130,6 +130,18 @@ final class Queries implements QueryResult.Owner {
             }
             watch.check();
             query.planAgain(watch);
+        }
+    }
+
+    /** A node that is out of touch may hold a cut of an index that has since been deleted, so only a leased state will do. */
+    private boolean stillFits(PreparedQuery query, Snapshot snapshot, Watch watch) {
+        Compiled compiled = query.planned().compiled();
+        try {
+            return compiled.indices().isEmpty()
+                    || compiled.indicesIn(watch.await(host.catalog().leased())).isPresent();
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
         }
     }
 

@@ -22,6 +22,11 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
         return whole.sync().thenApply(this::readable);
     }
 
+    @Override
+    public CompletableFuture<ClusterState> leased() {
+        return whole.leased().thenApply(this::readable);
+    }
+
     private ClusterState readable(ClusterState state) {
         return caller.may(Right.READ, Rights.EVERY_INDEX)
                 ? state

@@ -48,6 +48,8 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     boolean cutsStall;
     boolean rowsStall;
     boolean catalogLags;
+    boolean leaseLapsed;
+    boolean cutOff;
     /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
     long lastDroppedCut;
 
@@ -115,6 +117,14 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     @Override
     public ClusterState state() {
         return known;
+    }
+
+    @Override
+    public CompletableFuture<ClusterState> leased() {
+        if (leaseLapsed && cutOff) {
+            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("out of touch"));
+        }
+        return leaseLapsed ? sync() : CompletableFuture.completedFuture(known);
     }
 
     @Override

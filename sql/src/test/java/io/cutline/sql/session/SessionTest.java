@@ -231,6 +231,26 @@ class SessionTest {
     }
 
     @Test
+    void aNodeWithoutALeaseAnswersFromNoIndex() {
+        run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + QUERY);
+        node.leaseLapsed = true;
+        node.cutOff = true;
+        fails(QUERY, ErrorCode.UNAVAILABLE);
+        run("ROLLBACK");
+        fails(QUERY, ErrorCode.UNAVAILABLE);
+        fails("SELECT column_name FROM information_schema.columns", ErrorCode.UNAVAILABLE);
+        run("SELECT 1; SELECT trouble FROM cutline.cuts");
+    }
+
+    @Test
+    void aRenewedLeaseBringsNewsOfADeletion() {
+        node.catalogLags = true;
+        node.leaseLapsed = true;
+        node.drop("orders");
+        fails(QUERY, ErrorCode.INDEX_NOT_FOUND);
+    }
+
+    @Test
     void aPreparedStatementFollowsItsIndex() {
         Prepared prepared = session.prepare("SELECT tier FROM buyers", List.of());
         node.create("buyers", "other long, tier keyword");

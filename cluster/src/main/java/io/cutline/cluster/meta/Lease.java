@@ -1,0 +1,83 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node's lease on its view of the metadata. While it lasts, no deletion that the node has not heard of is acknowledged.
+ * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
+ * Thread-safe.
+ */
+final class Lease {
+    /** Twice what a failover of the metadata may take. It is also how long a deletion waits for a node that has just gone silent. */
+    static final Duration LENGTH = Duration.ofSeconds(10);
+
+    private static final Duration RENEWAL_PATIENCE = Duration.ofSeconds(4);
+    private static final CompletableFuture<Void> HELD = CompletableFuture.completedFuture(null);
+
+    private final Scheduler scheduler;
+    private volatile long untilNanos;
+    private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
+
+    Lease(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        untilNanos = scheduler.nanoTime();
+    }
+
+    /** Call it only after the state that came with the grant is in view. */
+    void extend(long askedNanos, Duration granted) {
+        List<CompletableFuture<Void>> served;
+        synchronized (this) {
+            long until = askedNanos + granted.toNanos();
+            if (until - untilNanos > 0) {
+                untilNanos = until;
+            }
+            served = isHeld() ? List.copyOf(waiters) : List.of();
+        }
+        served.forEach(waiter -> waiter.complete(null));
+    }
+
+    /** Whether so much of it has gone that the usual renewals must have stopped. */
+    boolean isRunningOut() {
+        return untilNanos - scheduler.nanoTime() < LENGTH.toNanos() * 6 / 10;
+    }
+
+    private boolean isHeld() {
+        return untilNanos - scheduler.nanoTime() > 0;
+    }
+
+    /** Completes as soon as the lease is held. It fails with UNAVAILABLE if no renewal comes in a few seconds. */
+    CompletableFuture<Void> held() {
+        return isHeld() ? HELD : renewed();
+    }
+
+    private synchronized CompletableFuture<Void> renewed() {
+        if (isHeld()) {
+            return HELD;
+        }
+        CompletableFuture<Void> waiter = new CompletableFuture<>();
+        waiters.add(waiter);
+        Scheduler.Timer timer = scheduler.schedule(RENEWAL_PATIENCE, () -> giveUp(waiter));
+        waiter.whenComplete((_, _) -> {
+            timer.cancel();
+            forget(waiter);
+        });
+        return waiter;
+    }
+
+    private synchronized void forget(CompletableFuture<Void> waiter) {
+        waiters.remove(waiter);
+    }
+
+    private static void giveUp(CompletableFuture<Void> waiter) {
+        waiter.completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                "this node has not heard from the metadata's leader for over ",
+                LENGTH.toSeconds(),
+                " s, so it cannot tell which indices still exist"));
+    }
+}

@@ -1,0 +1,45 @@
+package io.cutline.cluster.state;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/**
+ * An index that is being deleted. Its name stays taken until every group is fenced, and no node can answer from it.
+ *
+ * <p>A node that hears of a deletion closes its copies for good: after a restart it opens none before it has the newest
+ * metadata. A group is <i>fenced</i> once the copies that may still be open are too few for a quorum, since every write
+ * and every real-time read needs one.
+ *
+ * @param index the index's uuid
+ * @param groups as they were when the deletion began. No copy is placed anywhere else afterwards
+ * @param forced an operator has said that the copies out of reach are gone for good
+ */
+public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
+    public static Deletion of(IndexInfo index) {
+        return new Deletion(index.uuid(), index.groups(), false);
+    }
+
+    public Deletion asForced() {
+        return new Deletion(index, groups, true);
+    }
+
+    /** Those nodes whose copies are open and keep some group from being fenced. Empty once all are fenced. */
+    public List<String> unfenced(Predicate<String> hasClosed) {
+        return groups.stream()
+                .filter(group -> group.started() && !forced)
+                .flatMap(group -> {
+                    List<String> open =
+                            group.hosts().stream().filter(hasClosed.negate()).toList();
+                    return open.stream().filter(_ -> open.size() >= smallestQuorum(group));
+                })
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** A move adds voters before it removes any, so they are never fewer than at its start or at its end. */
+    private static int smallestQuorum(GroupInfo group) {
+        return Math.min(group.members().size(), group.target().size()) / 2 + 1;
+    }
+}

@@ -1,0 +1,105 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.MAPPING;
+import static io.cutline.cluster.TestCluster.eventually;
+import static io.cutline.cluster.TestCluster.name;
+import static io.cutline.cluster.TestCluster.number;
+import static io.cutline.cluster.TestCluster.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.cutline.cluster.state.Deletion;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+
+class DeletionTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aGroupIsFencedOnceNoQuorumOfAnyOfItsVotersIsOpen() {
+        GroupInfo three = new GroupInfo(new UUID(0, 1), 0, 1, List.of("a", "b", "c"), List.of("a", "b", "c"));
+        assertThat(unfenced(three, "a")).containsExactly("b", "c");
+        assertThat(unfenced(three, "a", "b")).isEmpty();
+        assertThat(unfenced(three.settledOn(List.of("a", "b")), "a")).isEmpty();
+        assertThat(unfenced(three.settledOn(List.of("a")))).containsExactly("a");
+
+        GroupInfo moving = three.movingTo(List.of("a", "b", "d"));
+        assertThat(unfenced(moving, "a", "c")).containsExactly("b", "d");
+        assertThat(unfenced(moving.movingTo(three.members()), "a", "c")).containsExactly("b", "d");
+        assertThat(unfenced(moving, "a", "b", "d")).isEmpty();
+        assertThat(unfenced(three.settledOn(List.of("a")).movingTo(three.members()), "b", "c"))
+                .containsExactly("a");
+        assertThat(unfenced(GroupInfo.unstarted(three.id(), 0, 1, three.members())))
+                .isEmpty();
+    }
+
+    private static List<String> unfenced(GroupInfo group, String... closed) {
+        return new Deletion(new UUID(0, 2), List.of(group), false).unfenced(Set.of(closed)::contains);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDeletionOutlivesItsCallerAndTheMetadatasLeader() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 5, 0);
+            int leader = number(cluster.awaitGreen().metadataLeader().orElseThrow());
+            int away = (leader + 1) % 5;
+            cluster.crash(away);
+
+            CompletableFuture<Void> deleted = cluster.node(leader).admin().deleteIndex("a");
+            eventually().until(() -> cluster.state().deletions().containsKey("a"));
+            cluster.crash(leader);
+            assertThat(deleted).failsWithin(TestCluster.PATIENCE);
+            assertThatThrownBy(cluster.admin().createIndex("a", IndexSettings.DEFAULT, MAPPING)::join)
+                    .hasMessageContaining("is being deleted");
+
+            cluster.start(leader, away);
+            eventually()
+                    .until(() -> cluster.node((away + 1) % 5)
+                            .catalog()
+                            .state()
+                            .deletions()
+                            .isEmpty());
+            cluster.createIndex("a", 5, 0);
+            assertThat(cluster.count("a")).isZero();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anOperatorEndsTheWaitForANodeThatIsGoneForGood() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.createIndex("forced", 4, 0);
+            cluster.createIndex("forgotten", 4, 0);
+            assertThat(cluster.state().metadata().hosts()).doesNotContain(name(3));
+            cluster.crash(3);
+            cluster.admin().deleteIndex("forced");
+            cluster.admin().deleteIndex("forgotten");
+            eventually()
+                    .untilAsserted(
+                            () -> assertThat(cluster.admin().health().join().problems())
+                                    .filteredOn(problem -> problem.contains("waits for nodes [n3]"))
+                                    .hasSize(2));
+
+            cluster.admin().acceptDataLoss("forced").join();
+            throughout().until(() -> cluster.state().deletions().keySet().equals(Set.of("forgotten")));
+
+            cluster.admin().forgetNode(name(3)).join();
+            cluster.awaitGreen();
+            cluster.createIndex("forgotten", 1, 2);
+        }
+    }
+}

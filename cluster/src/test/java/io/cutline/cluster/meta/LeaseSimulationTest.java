@@ -1,0 +1,238 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Mapping;
+import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.Seeds;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real clients and leaders of the metadata over a model log, while an index is deleted and created over and over. */
+class LeaseSimulationTest {
+    private static final List<String> VOTERS = List.of("n0", "n1", "n2");
+    private static final List<String> NODES = List.of("n0", "n1", "n2", "n3", "n4");
+    private static final GroupInfo METADATA = GroupInfo.unstarted(new UUID(0, 0), 0, 0, VOTERS);
+    private static final List<String> HOLDERS = List.of("n2", "n3", "n4");
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void onceADeletionHasFinishedNoNodeAnswersFromTheIndexAndNoQuorumOfItIsOpen() {
+        Seeds.run(100, 1000, seed -> {
+            World world = new World(seed);
+            for (int step = 0; step < 30; step++) {
+                world.createOrDelete();
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
+                world.fault();
+                world.createOrDelete();
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(8000)));
+            }
+            world.heal();
+            world.log.elect("n0", "n1");
+            world.sim.run(Duration.ofSeconds(30));
+            assertThat(world.agreed().deletions()).isEmpty();
+            assertThat(world.finished).isNotEmpty();
+            assertThat(NODES).allMatch(world::isLeased);
+        });
+    }
+
+    @Test
+    void noNodeLosesItsLeaseToABrokenLinkOrAFailover() {
+        Seeds.run(20, 200, seed -> {
+            World world = new World(seed);
+            world.sim.network().isolate("n0", List.of("n1", "n3"));
+            assertThat(world.anyLosesItsLease(NODES, Duration.ofSeconds(40))).isFalse();
+
+            world.heal();
+            world.sim.run(Duration.ofSeconds(3));
+            world.sim.network().isolate("n0", NODES.subList(1, 5));
+            world.sim.after(Duration.ofSeconds(3), () -> world.log.elect("n1", "n2"));
+            assertThat(world.anyLosesItsLease(NODES.subList(1, 5), Duration.ofSeconds(40)))
+                    .isFalse();
+            assertThat(world.isLeased("n0")).isFalse();
+        });
+    }
+
+    @Test
+    void aDeletionWaitsForADeadNodeOnlyUntilItsLeaseHasLapsed() {
+        World world = new World(1);
+        assertThat(world.timeToDelete()).isLessThan(Duration.ofSeconds(1));
+        world.sim.node("n4").orElseThrow().crash();
+        assertThat(world.timeToDelete()).isBetween(Duration.ofSeconds(8), Duration.ofSeconds(11));
+        assertThat(world.timeToDelete()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private final class World {
+        final Simulation sim;
+        final ModelLog<byte[]> log;
+        final Set<UUID> finished = new HashSet<>();
+        private final Map<String, MetadataClient> clients = new TreeMap<>();
+        /** By node. Each index has one group, whose id is the index's. */
+        private final Map<String, Set<UUID>> closed = new HashMap<>();
+        /** Applies the true log, which no node may know yet. */
+        private final MetadataMachine truth;
+
+        private final Set<UUID> existed = new HashSet<>();
+        private int applied;
+        private int created;
+
+        World(long seed) {
+            sim = new Simulation(seed);
+            log = new ModelLog<>(sim, VOTERS);
+            try {
+                Path root = Files.createTempDirectory(folder, "world");
+                truth = new MetadataMachine(root, () -> {});
+                for (String name : NODES) {
+                    start(name, Files.createDirectory(root.resolve(name)));
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            log.elect("n0", "n1");
+            sim.run(Duration.ofSeconds(3));
+            judge();
+        }
+
+        private void start(String name, Path data) throws IOException {
+            SimNode node = sim.start(name);
+            node.clock().runAt(sim.random().nextDouble(0.98, 1.02));
+            MetadataService service =
+                    new MetadataService(node, new ModelHost(node, log), node, Duration.ofHours(1), sim.random());
+            if (VOTERS.contains(name)) {
+                service.open(data, METADATA, _ -> {});
+            }
+            NodeInfo info = new NodeInfo(name, name + ":9300", "", "", "", true, false);
+            MetadataClient client = new MetadataClient(info, node, node, () -> Optional.of(METADATA));
+            Set<UUID> mine = new HashSet<>();
+            client.listen(state -> state.deletions()
+                    .values()
+                    .forEach(deletion -> node.schedule(
+                            Duration.ofMillis(sim.random().nextInt(200)), () -> mine.add(deletion.index()))));
+            closed.put(name, mine);
+            clients.put(name, client);
+            client.start(mine::contains);
+        }
+
+        ClusterState agreed() {
+            while (applied < log.committed().size()) {
+                truth.apply(new Machine.Position(1, applied), log.committed().get(applied++));
+                truth.state().indices().values().forEach(index -> existed.add(index.uuid()));
+                Set<UUID> gone = new HashSet<>(existed);
+                truth.state().indices().values().forEach(index -> gone.remove(index.uuid()));
+                truth.state().deletions().values().forEach(deletion -> gone.remove(deletion.index()));
+                finished.addAll(gone);
+            }
+            return truth.state();
+        }
+
+        /** A paused node is asked too, as if it had just woken. */
+        private void judge() {
+            agreed();
+            for (String node : NODES) {
+                Optional<IndexInfo> known = clients.get(node).state().index("a");
+                if (known.isPresent() && finished.contains(known.get().uuid()) && isLeased(node)) {
+                    throw new AssertionError(node + " can answer from a deleted index");
+                }
+            }
+            for (UUID index : finished) {
+                if (HOLDERS.stream()
+                                .filter(node -> !closed.get(node).contains(index))
+                                .count()
+                        > 1) {
+                    throw new AssertionError("a quorum of a deleted index is open");
+                }
+            }
+            sim.after(Duration.ofMillis(20), this::judge);
+        }
+
+        boolean isLeased(String node) {
+            CompletableFuture<ClusterState> leased = clients.get(node).leased();
+            return leased.isDone() && !leased.isCompletedExceptionally();
+        }
+
+        boolean anyLosesItsLease(List<String> nodes, Duration time) {
+            return sim.runUntil(() -> !nodes.stream().allMatch(this::isLeased), time);
+        }
+
+        void createOrDelete() {
+            clients.get(any(NODES)).submit(agreed().index("a").isPresent() ? new Command.DeleteIndex("a") : creation());
+        }
+
+        private Command creation() {
+            UUID id = new UUID(1, ++created);
+            GroupInfo group = new GroupInfo(id, 0, 1, HOLDERS, HOLDERS);
+            return new Command.CreateIndex(
+                    new IndexInfo("a", id, 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group)));
+        }
+
+        Duration timeToDelete() {
+            clients.get("n1").submit(creation());
+            sim.run(Duration.ofMillis(100));
+            long start = sim.nowNanos();
+            int before = finished.size();
+            clients.get("n1").submit(new Command.DeleteIndex("a"));
+            sim.runUntil(() -> finished.size() > before, Duration.ofMinutes(1));
+            return Duration.ofNanos(sim.nowNanos() - start);
+        }
+
+        void fault() {
+            String name = any(NODES);
+            SimNode node = sim.node(name).orElseThrow();
+            switch (sim.random().nextInt(9)) {
+                case 0, 1 -> {
+                    int winner = sim.random().nextInt(3);
+                    log.elect(VOTERS.get(winner), VOTERS.get((winner + 1) % 3));
+                }
+                case 2 -> node.pause();
+                case 3 -> sim.network().isolate(name, NODES);
+                case 4 -> sim.network().block(name, any(NODES));
+                case 5 ->
+                    sim.network().slowDown(name, Duration.ofMillis(sim.random().nextInt(1200)));
+                case 6 -> splitOffALeader();
+                default -> heal();
+            }
+        }
+
+        /** n0 may go on believing that it leads, and n3 hears from no other. */
+        private void splitOffALeader() {
+            heal();
+            log.elect("n0", "n1");
+            sim.run(Duration.ofSeconds(3));
+            List.of("n0", "n3").forEach(away -> sim.network().isolate(away, List.of("n1", "n2", "n4")));
+            log.elect("n1", "n2");
+        }
+
+        void heal() {
+            sim.network().heal();
+            NODES.forEach(name -> sim.node(name).orElseThrow().resume());
+        }
+
+        private String any(List<String> names) {
+            return names.get(sim.random().nextInt(names.size()));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftHost;
+import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.SimNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A host whose one copy is a member of a {@link ModelLog}. */
+final class ModelHost implements RaftHost, RaftCopy {
+    private final SimNode node;
+    private final ModelLog<byte[]> log;
+    private final List<Object> results = new ArrayList<>();
+    private ModelLog<byte[]>.Copy copy;
+
+    ModelHost(SimNode node, ModelLog<byte[]> log) {
+        this.node = node;
+        this.log = log;
+    }
+
+    @Override
+    public RaftCopy open(
+            UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure) {
+        copy = log.open(
+                node,
+                count -> results.add(((MetadataMachine) machine)
+                        .apply(
+                                new Machine.Position(1, count - 1),
+                                log.committed().get(count - 1))));
+        return this;
+    }
+
+    @Override
+    public Status status() {
+        return new Status(
+                role(),
+                copy.leadingTerm().orElse(0),
+                Optional.empty(),
+                log.members(),
+                copy.applied() - 1,
+                copy.applied() - 1);
+    }
+
+    @Override
+    public Role role() {
+        return copy.leadingTerm().isPresent() ? Role.LEADER : Role.FOLLOWER;
+    }
+
+    @Override
+    public CompletableFuture<Object> submit(long term, byte[] entry) {
+        return copy.append(term, entry).thenApply(results::get);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmLeadership(long term) {
+        return copy.confirmLeadership(term);
+    }
+
+    @Override
+    public void expectMembers(List<String> members, List<String> target) {}
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<String> members) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Void> transferLeadership(String node) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public CompletableFuture<Void> forceMembers(List<String> survivors) {
+        return new CompletableFuture<>();
+    }
+
+    @Override
+    public void close() {}
+}
