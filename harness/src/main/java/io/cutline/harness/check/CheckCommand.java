@@ -2,6 +2,7 @@ package io.cutline.harness.check;
 
 import io.cutline.harness.check.faults.Fault;
 import io.cutline.harness.check.faults.Nemesis;
+import io.cutline.harness.check.faults.Step;
 import io.cutline.harness.check.judge.Findings;
 import io.cutline.harness.local.Folders;
 import io.cutline.harness.local.Rig;
@@ -43,17 +44,22 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "--faults",
             split = ",",
-            paramLabel = "NAME",
+            paramLabel = "NAME[:MS][@AIM]",
             showDefaultValue = Visibility.NEVER,
+            completionCandidates = Step.Names.class,
             description =
-                    "Deals these, in this order (default: all but the last two, shuffled): ${COMPLETION-CANDIDATES}.")
-    List<Fault> faults = new ArrayList<>();
+                    "Deals these, in this order (default: all but the last three, shuffled): ${COMPLETION-CANDIDATES}.")
+    List<String> faults = new ArrayList<>();
 
     @Option(names = "--rounds", paramLabel = "N", description = "How often to go through the faults.")
     int rounds = 1;
 
-    @Option(names = "--fault-seconds", paramLabel = "SECONDS", description = "How long each fault is in force.")
-    int faultSeconds = 8;
+    @Option(
+            names = "--fault-seconds",
+            paramLabel = "SECONDS",
+            description = "How long each fault is in force (default: 8, and 40 for the long ones).",
+            showDefaultValue = Visibility.NEVER)
+    Optional<Integer> faultSeconds;
 
     @Mixin
     LoadOptions load;
@@ -112,36 +118,42 @@ public final class CheckCommand implements Callable<Integer> {
             throw new IllegalStateException("the promises are for three copies, so --nodes must be 3 or more");
         }
         var random = new Random(seed);
-        List<Fault> plan = plan(random);
+        List<Step> plan = plan(random);
         Set<Rig.Part> parts =
-                plan.stream().flatMap(fault -> fault.needs().stream()).collect(Collectors.toSet());
+                plan.stream().flatMap(step -> step.fault().needs().stream()).collect(Collectors.toSet());
         try (var rig = new Rig(new Rig.Settings(nodes, folder, basePort, heap, Optional.empty(), properties, parts))) {
             return new Run(rig.cluster().nodes(), load, seed, folder)
                     .under((notebook, awaitRecovery, readAllThrough) -> new Nemesis(
-                                    rig, notebook, Duration.ofSeconds(faultSeconds), random, readAllThrough)
+                                    rig, notebook, faultSeconds.map(Duration::ofSeconds), random, readAllThrough)
                             .deal(plan, awaitRecovery));
         }
     }
 
-    private List<Fault> plan(RandomGenerator random) {
-        List<Fault> round = new ArrayList<>();
-        for (Fault fault : faults.isEmpty() ? Fault.usual() : faults) {
-            fault.needs()
-                    .filter(part -> !part.available())
-                    .ifPresentOrElse(
-                            part -> System.out.printf("Skipping %s, which needs %s%n", fault, part.needs()),
-                            () -> round.add(fault));
-        }
-        List<Fault> plan = new ArrayList<>();
+    private List<Step> plan(RandomGenerator random) {
+        List<String> names =
+                faults.isEmpty() ? Fault.usual().stream().map(Fault::toString).toList() : faults;
+        List<Step> round = new ArrayList<>(names.stream()
+                .flatMap(Step::parse)
+                .filter(step -> canDeal(step.fault()))
+                .toList());
+        List<Step> plan = new ArrayList<>();
         for (int i = 0; i < rounds; i++) {
             if (faults.isEmpty()) {
                 Collections.shuffle(round, random);
             }
             plan.addAll(round);
         }
-        if (plan.contains(Fault.ADD_NODE) && plan.indexOf(Fault.ADD_NODE) < plan.size() - 1) {
+        if (plan.reversed().stream().skip(1).anyMatch(step -> step.fault() == Fault.ADD_NODE)) {
             throw new IllegalStateException(Fault.ADD_NODE + " can only be the last fault of a run");
         }
         return plan;
+    }
+
+    private boolean canDeal(Fault fault) {
+        Optional<String> lack = nodes < fault.fewestNodes()
+                ? Optional.of("--nodes " + fault.fewestNodes())
+                : fault.needs().filter(part -> !part.available()).map(Rig.Part::needs);
+        lack.ifPresent(what -> System.out.printf("Skipping %s, which needs %s%n", fault, what));
+        return lack.isEmpty();
     }
 }

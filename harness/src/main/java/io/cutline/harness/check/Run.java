@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ final class Run {
                 probes.getAllAtLast();
                 harborline.readAllAtLast();
                 harborline.replay();
-            } catch (IllegalStateException | UncheckedIOException | SQLException e) {
+            } catch (IllegalStateException | UncheckedIOException | CompletionException | SQLException e) {
                 // What was seen until then is still worth judging, once the writes under way are in the record too.
                 notebook.clock().stop();
                 clients.join();

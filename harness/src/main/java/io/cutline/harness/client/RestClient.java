@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * Blocking HTTP requests to one node. Thread-safe, and cheap to make. A request that gets no answer throws
@@ -22,15 +23,19 @@ public final class RestClient {
     private static final HttpClient HTTP = newClient();
     private static final String SCHEME = Login.GIVEN.isPresent() ? "https://" : "http://";
 
+    private static final int NO_ANSWER = 599;
+
+    private final HttpClient http;
     private final String address;
     private final Duration timeout;
 
     /** @param address host:port */
     public RestClient(String address) {
-        this(address, Duration.ofMinutes(2));
+        this(HTTP, address, Duration.ofMinutes(2));
     }
 
-    private RestClient(String address, Duration timeout) {
+    private RestClient(HttpClient http, String address, Duration timeout) {
+        this.http = http;
         this.address = address;
         this.timeout = timeout;
     }
@@ -48,6 +53,11 @@ public final class RestClient {
             return status / 100 == 2;
         }
 
+        /** False for what {@link #attempt} gives in place of an answer. */
+        public boolean arrived() {
+            return status != NO_ANSWER;
+        }
+
         public JsonNode json() {
             return Json.parse(body);
         }
@@ -62,7 +72,26 @@ public final class RestClient {
     }
 
     public RestClient withTimeout(Duration timeout) {
-        return new RestClient(address, timeout);
+        return new RestClient(http, address, timeout);
+    }
+
+    /** Lends a client whose requests, if sent one at a time, all use one connection until one gets no answer. */
+    public void onOneConnection(Consumer<RestClient> user) {
+        HttpClient own = newClient();
+        try {
+            user.accept(new RestClient(own, address, timeout));
+        } finally {
+            own.shutdownNow();
+        }
+    }
+
+    /** Like {@link #send}, but no answer counts as a 5xx, which also leaves the outcome unknown. */
+    public Response attempt(String method, String path, String json) {
+        try {
+            return send(method, path, json);
+        } catch (UncheckedIOException e) {
+            return new Response(NO_ANSWER, e.getMessage());
+        }
     }
 
     public Response get(String path) {
@@ -100,7 +129,7 @@ public final class RestClient {
                 .method(method, HttpRequest.BodyPublishers.ofString(body));
         Login.GIVEN.ifPresent(login -> request.header("Authorization", login.authorization()));
         // A request's own timeout ends with the headers, and a node may stall after those.
-        var pending = HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
             return new Response(response.statusCode(), response.body());

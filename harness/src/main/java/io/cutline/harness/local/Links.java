@@ -7,9 +7,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -21,6 +24,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class Links {
     private static final int CHUNK_BYTES = 256 << 10;
+    private static final int PACKET_BYTES = 1_500;
     private static final Duration POLL = Duration.ofMillis(5);
     private static final Duration RETRANSMISSION = Duration.ofMillis(200);
 
@@ -34,8 +38,28 @@ public final class Links {
         /** Bytes that queue behind others wait up to twice as long. */
         record Slow(Duration delay) implements Condition {}
 
-        /** @param share of the reads that wait for a retransmission */
+        /** Every byte takes just this long, however many are on their way. */
+        record Late(Duration delay) implements Condition {}
+
+        /** @param share of the reads that wait for a retransmission, and of those that then wait twice as long again */
         record Lossy(double share) implements Condition {}
+
+        /**
+         * All links that are given the same instance share its rate.
+         *
+         * @param busyUntil when the bytes taken so far will have passed, by {@link System#nanoTime}
+         */
+        record Narrow(long bitsPerSecond, AtomicLong busyUntil) implements Condition {
+            public Narrow(long bitsPerSecond) {
+                this(bitsPerSecond, new AtomicLong(System.nanoTime()));
+            }
+
+            /** Gives when these bytes will have passed. */
+            long take(int bytes) {
+                long nanos = Duration.ofSeconds((long) Byte.SIZE * bytes).toNanos() / bitsPerSecond;
+                return busyUntil.updateAndGet(until -> Math.max(until, System.nanoTime()) + nanos);
+            }
+        }
     }
 
     private record Direction(int from, int to) {}
@@ -100,12 +124,22 @@ public final class Links {
 
     private void relay(Socket source, Socket sink, Direction direction) {
         byte[] chunk = new byte[CHUNK_BYTES];
+        CompletableFuture<Void> onTheirWay = CompletableFuture.completedFuture(null);
         try (source;
                 sink) {
             sink.setTcpNoDelay(true);
             while (true) {
-                int length = source.getInputStream().read(chunk);
-                holdUp(direction);
+                // Connections take turns on a narrow link, as their packets would.
+                int most = conditions.get(direction) instanceof Condition.Narrow ? PACKET_BYTES : CHUNK_BYTES;
+                int length = source.getInputStream().read(chunk, 0, most);
+                holdUp(direction, Math.max(0, length));
+                if (length >= 0 && conditions.get(direction) instanceof Condition.Late(Duration delay)) {
+                    long due = System.nanoTime() + delay.toNanos();
+                    byte[] bytes = Arrays.copyOf(chunk, length);
+                    onTheirWay = onTheirWay.thenRunAsync(() -> deliver(bytes, due, sink), Thread::startVirtualThread);
+                    continue;
+                }
+                onTheirWay.join();
                 if (length < 0) {
                     return;
                 }
@@ -116,16 +150,39 @@ public final class Links {
         }
     }
 
-    private void holdUp(Direction direction) {
+    private static void deliver(byte[] bytes, long due, Socket sink) {
+        sleepUntil(due);
+        try {
+            sink.getOutputStream().write(bytes);
+        } catch (IOException _) {
+            close(sink);
+        }
+    }
+
+    private void holdUp(Direction direction, int bytes) {
         while (conditions.get(direction) instanceof Condition.Cut) {
             LockSupport.parkNanos(POLL.toNanos());
         }
-        Duration wait = switch (conditions.get(direction)) {
-            case Condition.Slow(Duration delay) -> delay;
-            case Condition.Lossy(double share) when ThreadLocalRandom.current().nextDouble() < share -> RETRANSMISSION;
-            case null, default -> Duration.ZERO;
-        };
-        LockSupport.parkNanos(wait.toNanos());
+        switch (conditions.get(direction)) {
+            case Condition.Slow(Duration delay) -> LockSupport.parkNanos(delay.toNanos());
+            case Condition.Lossy lossy -> awaitRetransmissions(direction, lossy);
+            case Condition.Narrow narrow -> sleepUntil(narrow.take(bytes));
+            case null, default -> {}
+        }
+    }
+
+    private void awaitRetransmissions(Direction direction, Condition.Lossy lossy) {
+        for (long rounds = 1; ThreadLocalRandom.current().nextDouble() < lossy.share(); rounds *= 2) {
+            for (long round = 0; round < rounds && lossy.equals(conditions.get(direction)); round++) {
+                LockSupport.parkNanos(RETRANSMISSION.toNanos());
+            }
+        }
+    }
+
+    private static void sleepUntil(long nanoTime) {
+        while (System.nanoTime() < nanoTime) {
+            LockSupport.parkNanos(nanoTime - System.nanoTime());
+        }
     }
 
     private static void close(Closeable socket) {

@@ -1,6 +1,7 @@
 package io.cutline.harness.check.faults;
 
 import io.cutline.harness.local.Rig;
+import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,8 +29,24 @@ public enum Fault {
     KILL_ALL_LOSE_DISK,
     STALE_WIPED_DOWN,
     STORM,
+    SLOW,
+    SLOW_ASSEMBLER,
+    HEAVY_LOSS,
+    NARROW,
+    STUTTER,
+    ASSEMBLER_LINK,
+    STALLED_INDEX,
+    RECREATE_CUT_OFF,
+    RECREATE_PAUSED,
+    RECREATE_SPLIT,
+    HUNGRY_QUERY,
     ROTTING_FILES,
     ADD_NODE;
+
+    private static final Duration SHORT = Duration.ofSeconds(8);
+
+    /** Longer than {@code max_staleness}, for which queries can make do with an old cut. */
+    private static final Duration LONG = Duration.ofSeconds(40);
 
     /** The others are dealt only by name: one needs files that take half a minute to appear, and one is never undone. */
     public static List<Fault> usual() {
@@ -39,16 +56,51 @@ public enum Fault {
     public Optional<Rig.Part> needs() {
         return switch (this) {
             case PARTITION, DEAF, MUTE, DELAY, LOSS, BROKEN_LINK, STORM -> Optional.of(Rig.Part.LINKS);
+            case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, ASSEMBLER_LINK, RECREATE_CUT_OFF, RECREATE_SPLIT ->
+                Optional.of(Rig.Part.LINKS);
             case CLOCK_STEP -> Optional.of(Rig.Part.WALL_CLOCKS);
             case FULL_DISK -> Optional.of(Rig.Part.SMALL_DISKS);
             default -> Optional.empty();
         };
     }
 
+    /** Two nodes can be cut off from a majority only among five. */
+    public int fewestNodes() {
+        return this == RECREATE_SPLIT ? 5 : 3;
+    }
+
+    Duration length() {
+        return switch (this) {
+            case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> LONG;
+            case RECREATE_CUT_OFF, RECREATE_PAUSED, RECREATE_SPLIT -> LONG;
+            default -> SHORT;
+        };
+    }
+
+    /** It is dealt once to each of these. With none, it is dealt once, by lot. */
+    List<Roles.Aim> aims() {
+        return switch (this) {
+            case SLOW, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> List.of(Roles.Aim.LEADER, Roles.Aim.ASSEMBLER);
+            case SLOW_ASSEMBLER -> List.of(Roles.Aim.ASSEMBLER);
+            default -> List.of();
+        };
+    }
+
+    /** For how long it holds the node up each time, unless told otherwise. Zero where that is not a choice. */
+    Duration delay() {
+        return Duration.ofMillis(
+                switch (this) {
+                    case SLOW -> 1_200;
+                    case SLOW_ASSEMBLER -> 400;
+                    case STUTTER -> 900;
+                    default -> 0;
+                });
+    }
+
     /** Whether promise 6 covers it. */
     boolean hitsOneNode() {
         return switch (this) {
-            case BROKEN_LINK, LAST_NODE, KILL_ALL, KILL_ALL_LOSE_DISK, STALE_WIPED_DOWN, STORM -> false;
+            case LAST_NODE, KILL_ALL, KILL_ALL_LOSE_DISK, STALE_WIPED_DOWN, STORM, RECREATE_SPLIT -> false;
             default -> true;
         };
     }

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Stories that show what a shard can do without. An index with no replicas loses every copy of a shard with one node,
@@ -26,6 +28,8 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     private static final String INDEX = "check_unreplicated";
     private static final int SHARDS_PER_NODE = 2;
     private static final int DOCUMENTS = 100;
+    private static final Duration BASELINE = Duration.ofSeconds(5);
+    private static final Duration WRITE_GAP = Duration.ofMillis(100);
 
     /** A query that needs the lost shard fails and names it, and the index's other shards take writes. */
     void loseShard(int victim, int witness) {
@@ -65,6 +69,32 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
         dropIndex(node);
     }
 
+    /** Times writes that need only the node that they are sent to, before another node is harmed and while it is. */
+    void timeWrites(int victim, Runnable harm) {
+        Map<Integer, Key> keys = createIndex();
+        keys.remove(victim);
+        List<Span> before = writeDuring(keys, () -> notebook.sleep(BASELINE));
+        List<Span> during = writeDuring(keys, harm);
+        notebook.add(new Event.WriteTimes(victim, before, during));
+        dropIndex(victim);
+    }
+
+    /** At a steady rate whatever the answers, so that a slow spell has its share of the writes. */
+    private List<Span> writeDuring(Map<Integer, Key> keys, Runnable spell) {
+        Queue<Span> spans = new ConcurrentLinkedQueue<>();
+        Threads.repeatDuring(
+                spell,
+                WRITE_GAP,
+                keys.entrySet().stream()
+                        .<Runnable>map(own -> () -> {
+                            long sent = notebook.now();
+                            write(own.getKey(), own.getValue(), "writes beside a slow node");
+                            spans.add(new Span(own.getKey(), sent, notebook.now()));
+                        })
+                        .toList());
+        return List.copyOf(spans);
+    }
+
     private static void crossJoin(Statement statement) {
         try {
             statement.execute("SELECT count(*) FROM orders a, orders b, " + INDEX
@@ -94,8 +124,7 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     }
 
     private void dropIndex(int node) {
-        Recovery.await(cluster.nodes(), List.of(INDEX));
-        cluster.rest(node).delete("/" + INDEX).require();
+        Recovery.awaitAndDelete(cluster.nodes(), node, INDEX);
     }
 
     private void query(int node) {
@@ -106,7 +135,7 @@ record Independence(LocalCluster cluster, Notebook notebook, Duration length) {
     }
 
     private void write(int node, Key key, String situation) {
-        RestClient.Response response = cluster.rest(node).put(key.path(), "{}");
+        RestClient.Response response = cluster.rest(node).attempt("PUT", key.path(), "{}");
         notebook.add(new Event.WriteAlone(situation, response.status(), response.body()));
     }
 }

@@ -9,6 +9,7 @@ import io.cutline.harness.local.Rig;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
@@ -19,39 +20,41 @@ public final class Nemesis {
 
     private final Rig rig;
     private final Notebook notebook;
+    private final Optional<Duration> length;
     private final RandomGenerator random;
-    private final Roles roles;
-    private final Stories stories;
+    private final IntConsumer readAllThrough;
 
     /**
-     * @param length how long each fault is left in force
+     * @param length how long each fault is left in force, if not for its own usual time
      * @param readAllThrough has a node read every document, for the judge
      */
-    public Nemesis(Rig rig, Notebook notebook, Duration length, RandomGenerator random, IntConsumer readAllThrough) {
+    public Nemesis(
+            Rig rig, Notebook notebook, Optional<Duration> length, RandomGenerator random, IntConsumer readAllThrough) {
         this.rig = rig;
         this.notebook = notebook;
+        this.length = length;
         this.random = random;
-        roles = new Roles(rig.cluster());
-        stories = new Stories(rig, notebook, length, random, readAllThrough);
+        this.readAllThrough = readAllThrough;
     }
 
     /** Throws if the cluster does not recover from one of them. */
-    public void deal(List<Fault> faults, Runnable awaitRecovery) {
-        for (Fault fault : faults) {
+    public void deal(List<Step> plan, Runnable awaitRecovery) {
+        for (Step step : plan) {
             notebook.sleep(CALM);
-            Roles.Aim aim = Roles.Aim.values()[random.nextInt(Roles.Aim.values().length)];
-            int victim = roles.choose(aim, random);
+            Fault fault = step.fault();
+            Roles.Aim aim = step.aim().orElseGet(() -> Roles.Aim.byLot(random));
+            int victim = new Roles(rig.cluster()).choose(aim, random);
             long from = notebook.now();
             System.out.printf(
-                    "%10s  %s, aimed at node %d as %s (%s)%n", Span.seconds(from), fault, victim, aim, Instant.now());
+                    "%10s  %s, aimed at node %d as %s (%s)%n", Span.seconds(from), step, victim, aim, Instant.now());
             try {
-                stories.tell(fault, victim);
+                new Stories(rig, notebook, length.orElse(fault.length()), random, readAllThrough).tell(step, victim);
                 requireRunning();
                 awaitRecovery.run();
                 notebook.add(new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
             } finally {
                 OptionalInt only = fault.hitsOneNode() ? OptionalInt.of(victim) : OptionalInt.empty();
-                notebook.add(new Event.Fault(new Period(fault.toString(), only, from, notebook.now())));
+                notebook.add(new Event.Fault(new Period(step.toString(), only, from, notebook.now())));
             }
         }
         notebook.sleep(CALM);

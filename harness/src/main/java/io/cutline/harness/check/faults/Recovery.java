@@ -33,4 +33,10 @@ public final class Recovery {
             response.require();
         }
     }
+
+    /** Ends a story that had an index of its own, which must recover like any other. */
+    static void awaitAndDelete(List<Node> nodes, int through, String index) {
+        await(nodes, List.of(index));
+        nodes.get(through).rest().delete("/" + index).require();
+    }
 }

@@ -4,18 +4,32 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.check.probe.Probes;
 import io.cutline.harness.check.seen.Shard;
 import io.cutline.harness.local.LocalCluster;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Who does what in the cluster just now, as one node tells it. */
-record Roles(LocalCluster cluster) {
-    enum Aim {
+public record Roles(LocalCluster cluster) {
+    public enum Aim {
         SHARD_LEADER,
         METADATA_LEADER,
         ASSEMBLER,
-        ANY_NODE
+        ANY_NODE,
+        /** Of the nodes that do not assemble cuts, the one that leads the most shards. */
+        LEADER;
+
+        static Aim byLot(RandomGenerator random) {
+            return values()[random.nextInt(LEADER.ordinal())];
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
+        }
     }
 
     int choose(Aim aim, RandomGenerator random) {
@@ -25,7 +39,22 @@ record Roles(LocalCluster cluster) {
             case METADATA_LEADER -> cluster.holderOf("metadata_leader").orElse(any);
             case ASSEMBLER -> cluster.holderOf("cut_assembler").orElse(any);
             case ANY_NODE -> any;
+            case LEADER -> busiestLeaderBut(cluster.holderOf("cut_assembler").orElse(any));
         };
+    }
+
+    /** Only the probes' shards count, since those are what the judge watches most closely. */
+    int busiestLeaderBut(int excluded) {
+        List<Integer> leaders = allCopies()
+                .filter(row -> Probes.INDICES.contains(row.path("index").asText())
+                        && row.path("prirep").asText().equals("p"))
+                .map(row -> cluster.numberOf(row.path("node").asText()))
+                .toList();
+        return IntStream.range(0, cluster.nodes().size())
+                .filter(node -> node != excluded)
+                .boxed()
+                .max(Comparator.comparingInt(node -> Collections.frequency(leaders, node)))
+                .orElseThrow();
     }
 
     boolean hasCopies(int node) {

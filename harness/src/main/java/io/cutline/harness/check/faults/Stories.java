@@ -23,6 +23,10 @@ import java.util.stream.IntStream;
 final class Stories {
     private static final Duration DELAY = Duration.ofMillis(100);
     private static final double LOSS = 0.05;
+    private static final double HEAVY_LOSS = 0.4;
+    private static final long NARROW_BITS_PER_SECOND = 3_000_000;
+    private static final List<Duration> STUTTER_RUNS =
+            List.of(Duration.ofMillis(20), Duration.ofMillis(100), Duration.ofMillis(200));
     private static final int STORM_LENGTHS = 4;
     private static final List<Duration> CLOCK_STEPS =
             List.of(Duration.ofSeconds(-2), Duration.ofHours(1), Duration.ofDays(-1), Duration.ofSeconds(3));
@@ -45,8 +49,9 @@ final class Stories {
         this.readAllThrough = readAllThrough;
     }
 
-    void tell(Fault fault, int victim) {
-        Runnable story = switch (fault) {
+    void tell(Step step, int victim) {
+        var independence = new Independence(cluster, notebook, length);
+        Runnable story = switch (step.fault()) {
             case KILL -> () -> restart(victim, () -> {});
             case PAUSE -> () -> pause(victim);
             case EMPTY_DISK -> () -> restart(victim, () -> cluster.wipeDisk(victim));
@@ -64,14 +69,26 @@ final class Stories {
             case BROKEN_LINK -> () -> bothWays(victim, others(victim).subList(0, 1), new Condition.Cut());
             case CLOCK_STEP -> () -> stepClock(victim);
             case LOST_SHARD ->
-                () -> new Independence(cluster, notebook, length)
-                        .loseShard(victim, others(victim).getFirst());
-            case LAST_NODE -> () -> new Independence(cluster, notebook, length).leaveAlone(victim, others(victim));
-            case HEAVY_QUERY -> () -> new Independence(cluster, notebook, length).queryHeavily(victim);
+                () -> independence.loseShard(victim, others(victim).getFirst());
+            case LAST_NODE -> () -> independence.leaveAlone(victim, others(victim));
+            case HEAVY_QUERY -> () -> independence.queryHeavily(victim);
             case KILL_ALL -> () -> restartAll(() -> {});
             case KILL_ALL_LOSE_DISK -> () -> restartAll(() -> cluster.wipeDisk(victim));
             case STALE_WIPED_DOWN -> this::staleWipedDown;
             case STORM -> () -> new Storm(rig, notebook, random).rage(victim, length.multipliedBy(STORM_LENGTHS));
+            case SLOW -> () -> slow(victim, step.delay());
+            case SLOW_ASSEMBLER -> () -> independence.timeWrites(victim, () -> slow(victim, step.delay()));
+            case HEAVY_LOSS -> () -> bothWays(victim, others(victim), new Condition.Lossy(HEAVY_LOSS));
+            case NARROW -> () -> narrow(victim);
+            case STUTTER -> () -> stutter(victim, step.delay());
+            case ASSEMBLER_LINK -> () -> breakLinkOfAssembler(victim);
+            case STALLED_INDEX ->
+                () -> new StalledIndex(cluster, notebook)
+                        .readDuring(() -> pause(victim), others(victim).getFirst());
+            case RECREATE_CUT_OFF -> () -> recreateWithout(new Recreation(cluster, notebook), List.of(victim));
+            case RECREATE_PAUSED -> () -> recreateWhilePaused(victim);
+            case RECREATE_SPLIT -> () -> recreateWithoutTwo(victim);
+            case HUNGRY_QUERY -> () -> new HungryQueries(rig, notebook, length).sendTo(victim);
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
         };
@@ -95,6 +112,71 @@ final class Stories {
         cluster.pause(victim);
         notebook.sleep(length);
         cluster.resume(victim);
+    }
+
+    /** Whatever the node sends arrives late. */
+    private void slow(int victim, Duration delay) {
+        links(others(victim), other -> rig.links().set(victim, other, new Condition.Late(delay)));
+    }
+
+    private void narrow(int victim) {
+        var outwards = new Condition.Narrow(NARROW_BITS_PER_SECOND);
+        var inwards = new Condition.Narrow(NARROW_BITS_PER_SECOND);
+        links(others(victim), other -> {
+            rig.links().set(victim, other, outwards);
+            rig.links().set(other, victim, inwards);
+        });
+    }
+
+    /** The node is stopped over and over. The moments for which it runs in between grow longer. */
+    private void stutter(int victim, Duration stop) {
+        for (Duration run : STUTTER_RUNS) {
+            for (long end = notebook.now() + length.toNanos() / STUTTER_RUNS.size(); notebook.now() < end; ) {
+                cluster.pause(victim);
+                notebook.sleep(stop);
+                cluster.resume(victim);
+                notebook.sleep(run);
+            }
+        }
+    }
+
+    /** The victim may be either end, and only its own clients are excused. */
+    private void breakLinkOfAssembler(int victim) {
+        var roles = new Roles(cluster);
+        int assembler = roles.choose(Roles.Aim.ASSEMBLER, random);
+        bothWays(
+                victim, List.of(victim == assembler ? roles.busiestLeaderBut(victim) : assembler), new Condition.Cut());
+    }
+
+    /** The two are a majority of some shard's copies, so they can go on without the rest. */
+    private void recreateWithoutTwo(int victim) {
+        var recreation = new Recreation(cluster, notebook);
+        recreateWithout(recreation, List.of(victim, recreation.partnerOf(victim)));
+    }
+
+    private void recreateWithout(Recreation recreation, List<Integer> away) {
+        List<Integer> rest = others(away.getFirst()).stream()
+                .filter(node -> !away.contains(node))
+                .toList();
+        rest.forEach(node -> away.forEach(other -> both(node, other, new Condition.Cut())));
+        recreation.run(away, rest.getFirst(), _ -> {
+            notebook.sleep(length);
+            rig.links().heal();
+        });
+    }
+
+    /** The node wakes as soon as the index is made again, while the cut that it has is still young enough to read. */
+    private void recreateWhilePaused(int victim) {
+        var recreation = new Recreation(cluster, notebook);
+        cluster.pause(victim);
+        recreation.run(List.of(victim), others(victim).getFirst(), recreated -> {
+            long end = notebook.now() + length.toNanos();
+            do {
+                notebook.sleep(MOMENT);
+            } while (!recreated.isDone() && notebook.now() < end);
+            notebook.sleep(MOMENT);
+            cluster.resume(victim);
+        });
     }
 
     /** The restart at the end makes the node find what its background pass has not, before the next fault comes. */
@@ -200,10 +282,12 @@ final class Stories {
     }
 
     private void bothWays(int victim, List<Integer> others, Condition condition) {
-        links(others, other -> {
-            rig.links().set(victim, other, condition);
-            rig.links().set(other, victim, condition);
-        });
+        links(others, other -> both(victim, other, condition));
+    }
+
+    private void both(int one, int other, Condition condition) {
+        rig.links().set(one, other, condition);
+        rig.links().set(other, one, condition);
     }
 
     private void links(List<Integer> others, Consumer<Integer> harm) {

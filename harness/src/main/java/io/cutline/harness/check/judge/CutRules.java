@@ -128,16 +128,21 @@ record CutRules(Events events, Ledger ledger, Timelines timelines, Findings find
 
     private void connections() {
         Map<Long, SortedMap<String, List<Long>>> reached = new HashMap<>();
-        events.all(Event.Read.class).forEach(read -> {
-            SortedMap<String, List<Long>> before = reached.computeIfAbsent(read.connection(), _ -> new TreeMap<>());
-            if (!before.isEmpty()) {
-                findings.check(
-                        Promise.NEVER_BACKWARDS,
-                        "steps on a connection",
-                        lag(describe(read), read.cut(), new Position(before)));
-            }
-            before.putAll(read.cut().seqNos());
+        events.all(Event.Read.class)
+                .forEach(read -> step(
+                        describe(read), read.cut(), reached.computeIfAbsent(read.connection(), _ -> new TreeMap<>())));
+        events.all(Event.Conversation.class).forEach(conversation -> {
+            SortedMap<String, List<Long>> before = new TreeMap<>();
+            conversation.cuts().forEach(cut -> step("an HTTP connection to node " + conversation.node(), cut, before));
         });
+    }
+
+    /** @param reached what the connection has read last of each index, which this brings up to date */
+    private void step(String subject, Position cut, SortedMap<String, List<Long>> reached) {
+        if (!reached.isEmpty()) {
+            findings.check(Promise.NEVER_BACKWARDS, "steps on a connection", lag(subject, cut, new Position(reached)));
+        }
+        reached.putAll(cut.seqNos());
     }
 
     private void freshness(Event.Read read) {

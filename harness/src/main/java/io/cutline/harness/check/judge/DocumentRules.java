@@ -21,6 +21,7 @@ record DocumentRules(Events events, Ledger ledger, Findings findings) {
     private static final Set<Integer> UNMET_CONDITION = Set.of(404, 409);
 
     void judge() {
+        events.all(Event.Deletion.class).forEach(this::deletion);
         Map<Key, Outcome.Saved> previous = new HashMap<>();
         events.all(Event.Write.class).forEach(write -> {
             condition(write);
@@ -143,5 +144,25 @@ record DocumentRules(Events events, Ledger ledger, Findings findings) {
     private String describe(Event.Write write) {
         return "%s of %s with token %d (%s)"
                 .formatted(write.kind(), write.key(), write.token(), events.describe(write.span()));
+    }
+
+    /** What was sent before the deletion was acknowledged may rightly have met the old index. */
+    private void deletion(Event.Deletion deletion) {
+        String when = "an index whose deletion was acknowledged at " + Span.seconds(deletion.acknowledged());
+        deletion.reads().stream()
+                .filter(read -> read.span().sent() > deletion.acknowledged())
+                .forEach(read -> findings.check(
+                        Promise.SCHEMA,
+                        "reads after a deletion",
+                        !read.found(),
+                        () -> "%s was answered from %s (%s)"
+                                .formatted(read.what(), when, events.describe(read.span()))));
+        deletion.writes().stream()
+                .filter(write -> write.span().sent() > deletion.acknowledged())
+                .forEach(write -> findings.check(
+                        Promise.DURABLE,
+                        "writes after a deletion",
+                        write.found(),
+                        () -> "%s was lost with %s (%s)".formatted(write.what(), when, events.describe(write.span()))));
     }
 }

@@ -13,11 +13,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Promises 4 and 6, which hold only while the load is within the cluster's capacity. */
+/** Promises 4 and 6, and the speed in 8, which hold only while the load is within the cluster's capacity. */
 record TimingRules(Events events, Findings findings) {
     private static final long FRESH_MILLIS = 1_500;
     private static final long RESUME_MILLIS = 5_000;
     private static final long PROMPT_MILLIS = 10_000;
+
+    /** By how much a write that does not need a slow node may take longer beside it, at the median and at p90. */
+    private static final long MEDIAN_SLACK_MILLIS = 25;
+
+    private static final long P90_SLACK_MILLIS = 100;
 
     private record Aged(Span span, long millis) {
         @Override
@@ -37,6 +42,7 @@ record TimingRules(Events events, Findings findings) {
                         read -> read.cut().indices().toString(), TreeMap::new, Collectors.toList()))
                 .forEach((indices, reads) -> freshness(indices, ages(reads.stream())));
         failures();
+        events.all(Event.WriteTimes.class).forEach(this::independence);
         events.all(Event.LostShardQuery.class)
                 .forEach(query -> findings.check(
                         Promise.LOST_SHARD_IS_NAMED,
@@ -80,6 +86,29 @@ record TimingRules(Events events, Findings findings) {
                     ages.size(),
                     p99 < FRESH_MILLIS ? List.of() : List.of(line));
         }
+    }
+
+    private void independence(Event.WriteTimes times) {
+        long medianBefore = percentile(times.before(), 50);
+        long median = percentile(times.during(), 50);
+        long p90Before = percentile(times.before(), 90);
+        long p90 = percentile(times.during(), 90);
+        String line = "writes that do not need slow node %d: p50 %,d ms, from %,d; p90 %,d ms, from %,d"
+                .formatted(times.slowed(), median, medianBefore, p90, p90Before);
+        findings.measured(line);
+        findings.check(
+                Promise.INDEPENDENT_SHARDS,
+                "spells of timed writes",
+                median <= medianBefore + MEDIAN_SLACK_MILLIS && p90 <= p90Before + P90_SLACK_MILLIS,
+                () -> line);
+    }
+
+    private static long percentile(List<Span> spans, int percent) {
+        return spans.stream()
+                .map(TimingRules::millis)
+                .sorted()
+                .toList()
+                .get(Math.ceilDiv(spans.size() * percent, 100) - 1);
     }
 
     private void failures() {

@@ -10,44 +10,41 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Queries over {@code /_sql}. It never waits for a cut, so it goes on sampling their ages while none is made. */
-final class HttpReader implements Runnable {
-    private final Reads reads;
-    private final int node;
-    private final RestClient rest;
-    private final Notebook notebook;
-    private final RandomGenerator random;
-
-    HttpReader(Reads reads, int node, RestClient rest, Notebook notebook, RandomGenerator random) {
-        this.reads = reads;
-        this.node = node;
-        this.rest = rest.withTimeout(Reads.TIMEOUT);
-        this.notebook = notebook;
-        this.random = random;
-    }
-
+/** Queries over {@code /_sql}, on a connection that it keeps alive. It asks for no newer cut, so it goes on sampling their ages while none is made. */
+record HttpReader(Reads reads, int node, RestClient rest, Notebook notebook, RandomGenerator random)
+        implements Runnable {
     @Override
     public void run() {
         while (!notebook.isOver()) {
-            read(reads.next(Event.Mode.REFRESH, random));
+            rest.withTimeout(Reads.TIMEOUT).onOneConnection(client -> {
+                long connection = reads.newConnection();
+                boolean open = true;
+                while (open && !notebook.isOver()) {
+                    open = read(client, connection, reads.next(Event.Mode.REFRESH, random));
+                }
+            });
         }
     }
 
-    private void read(Reads.Request request) {
+    /** Gives whether the connection is still there. */
+    private boolean read(RestClient client, long connection, Reads.Request request) {
         long sent = notebook.now();
+        RestClient.Response response =
+                client.attempt("POST", "/_sql", reads.json(request.selection().sql(), "refresh"));
+        var span = new Span(node, sent, notebook.now());
         JsonNode answer;
         try {
-            answer = rest.post("/_sql", reads.json(request.selection().sql(), "refresh"))
-                    .require();
+            answer = response.require();
         } catch (UncheckedIOException | IllegalStateException e) {
-            notebook.add(new Event.FailedRead(new Span(node, sent, notebook.now()), request.mode(), e.getMessage()));
-            return;
+            notebook.add(new Event.FailedRead(span, request.mode(), e.getMessage()));
+            // An answer that fails after it began ends its connection.
+            return response.arrived() && !response.ok();
         }
-        var span = new Span(node, sent, notebook.now());
         List<List<String>> cells = answer.required("rows")
                 .valueStream()
                 .map(row -> row.valueStream().map(cell -> cell.asText(null)).toList())
                 .toList();
-        reads.answered(request, reads.newConnection(), new Reads.Reply(span, Cut.of(answer.required("cut")), cells));
+        reads.answered(request, connection, new Reads.Reply(span, Cut.of(answer.required("cut")), cells));
+        return true;
     }
 }

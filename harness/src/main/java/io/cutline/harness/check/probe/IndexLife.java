@@ -8,7 +8,6 @@ import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.client.Json;
 import io.cutline.harness.client.Node;
 import io.cutline.harness.client.RestClient;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -34,7 +33,7 @@ final class IndexLife {
     private static final int BAD_REQUEST = 400;
     private static final int NOT_FOUND = 404;
     private static final int TOO_MANY_REQUESTS = 429;
-    private static final int NO_ANSWER = 599;
+    private static final String NULL = "NULL";
     private static final Duration TIMEOUT = Duration.ofSeconds(15);
     private static final Duration GAP = Duration.ofMillis(200);
 
@@ -44,7 +43,7 @@ final class IndexLife {
     private final Notebook notebook;
     private final RandomGenerator random;
 
-    /** Rows as {@link #query} gives them: the id, then each field. */
+    /** Rows as {@link #query} gives them once all fields are mapped: the id, then each field. */
     private final Set<List<String>> saved = new HashSet<>();
 
     private final Set<List<String>> inDoubt = new HashSet<>();
@@ -126,10 +125,18 @@ final class IndexLife {
 
     private void write() {
         List<String> row = new ArrayList<>(List.of(String.valueOf(random.nextLong(Long.MAX_VALUE))));
-        Map<String, Long> source = new HashMap<>();
-        for (int field = 0; field < fields; field++) {
-            source.put("f" + field, random.nextLong());
-            row.add(source.get("f" + field).toString());
+        Map<String, Object> source = new HashMap<>();
+        for (int field = 0; field < FIELDS; field++) {
+            // A field that is not mapped yet may also be missing, or have a value that will not fit.
+            if (field < fields || random.nextBoolean()) {
+                source.put("f" + field, random.nextLong());
+                row.add(source.get("f" + field).toString());
+            } else {
+                if (random.nextBoolean()) {
+                    source.put("f" + field, "no number");
+                }
+                row.add(NULL);
+            }
         }
         Reply reply = send("PUT", "/" + index + "/_doc/" + row.getFirst(), Json.write(source));
         if (expect("writes", reply, RestClient.Response::ok)) {
@@ -154,16 +161,18 @@ final class IndexLife {
         }
     }
 
-    /** A document has no value for a field that was added after it, so its row is compared without the NULLs. */
+    /** A field shows in the documents that were written before it was mapped, too. */
     private boolean isRight(JsonNode answer) {
+        Set<List<String>> optional = mapped(inDoubt);
         List<List<String>> rows = answer.valueStream()
-                .map(row -> row.valueStream()
-                        .filter(cell -> !cell.isNull())
-                        .map(JsonNode::asText)
-                        .toList())
-                .filter(row -> !inDoubt.contains(row))
+                .map(row -> row.valueStream().map(cell -> cell.asText(NULL)).toList())
+                .filter(row -> !optional.contains(row))
                 .toList();
-        return rows.size() == saved.size() && rows.containsAll(saved);
+        return rows.size() == saved.size() && rows.containsAll(mapped(saved));
+    }
+
+    private Set<List<String>> mapped(Set<List<String>> rows) {
+        return rows.stream().map(row -> row.subList(0, 1 + fields)).collect(Collectors.toSet());
     }
 
     /** Gives whether the reply is clear and right. */
@@ -189,12 +198,8 @@ final class IndexLife {
         notebook.sleep(Duration.ofMillis(random.nextLong(GAP.toMillis())));
         int node = random.nextInt(nodes.size());
         long sent = notebook.now();
-        RestClient.Response response;
-        try {
-            response = nodes.get(node).rest().withTimeout(TIMEOUT).send(method, path, body);
-        } catch (UncheckedIOException e) {
-            response = new RestClient.Response(NO_ANSWER, e.getMessage());
-        }
+        RestClient.Response response =
+                nodes.get(node).rest().withTimeout(TIMEOUT).attempt(method, path, body);
         var reply = new Reply(new Span(node, sent, notebook.now()), response);
         unsettled |= reply.isUnclear();
         return reply;

@@ -22,23 +22,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** Keeps REPEATABLE READ transactions open for longer than a fault lasts, and reads one index after another in them. */
-final class LongTransactions implements Runnable {
+record LongTransactions(Reads reads, int number, Node node, Notebook notebook, RandomGenerator random)
+        implements Runnable {
     private static final int LONGEST_SECONDS = 90;
     private static final Duration GAP = Duration.ofMillis(500);
-
-    private final Reads reads;
-    private final int number;
-    private final Node node;
-    private final Notebook notebook;
-    private final RandomGenerator random;
-
-    LongTransactions(Reads reads, int number, Node node, Notebook notebook, RandomGenerator random) {
-        this.reads = reads;
-        this.number = number;
-        this.node = node;
-        this.notebook = notebook;
-        this.random = random;
-    }
 
     @Override
     public void run() {

@@ -51,10 +51,14 @@ public final class Probes {
     }
 
     public static void createIndex(RestClient rest, String index, int shards, int replicas) {
-        rest.put("/" + index, """
+        rest.put("/" + index, definition(shards, replicas)).require();
+    }
+
+    public static String definition(int shards, int replicas) {
+        return """
                 {"settings": {"number_of_shards": %d, "number_of_replicas": %d, "refresh_interval": "1s"},
                  "mappings": {"properties": {"token": {"type": "long"}}}}
-                """.formatted(shards, replicas)).require();
+                """.formatted(shards, replicas);
     }
 
     public void createIndices() {

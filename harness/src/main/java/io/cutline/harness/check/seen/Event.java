@@ -50,7 +50,7 @@ public sealed interface Event {
     /**
      * An answered query for all the documents of some probe indices.
      *
-     * @param connection unique to its SQL connection, or to itself over HTTP
+     * @param connection unique to its connection, on either port
      * @param reference the cut that {@code min_cut} named, or that the transaction read first
      */
     record Read(
@@ -104,6 +104,23 @@ public sealed interface Event {
      * @param situation what the shard had to do without, in the plural
      */
     record WriteAlone(String situation, int status, String body) implements Event {}
+
+    /** Writes that needed only the node that they were sent to, before another node was slowed and while it was. */
+    record WriteTimes(int slowed, List<Span> before, List<Span> during) implements Event {}
+
+    /** The cuts of the answers on one HTTP connection, in order, while some index got no new ones. */
+    record Conversation(int node, List<Position> cuts) implements Event {}
+
+    /**
+     * An index was deleted and made again, while some nodes could not hear of it.
+     *
+     * @param acknowledged when a client was first told that it was gone, or that its name was free
+     * @param reads those nodes' answers, and whether each had a document of the old index
+     * @param writes those that they acknowledged, and whether each is in the new index at the end
+     */
+    record Deletion(long acknowledged, List<Look> reads, List<Look> writes) implements Event {}
+
+    record Look(Span span, String what, boolean found) {}
 
     /** The reply to a query that needs a shard of which no copy is up. */
     record LostShardQuery(Span span, String index, int status, String body) implements Event {}

@@ -59,6 +59,13 @@ class JudgeTest {
             new Event.Bulk(span(15_000), 100, true),
             new Event.Doubt(A1.shard(), nanos(21_000), nanos(22_000)),
             new Event.WriteAlone("writes", 201, ""),
+            timedWrites(35, 110),
+            new Event.Conversation(0, List.of(cut(0, 0), cut(0, 0), cut(1, 0))),
+            // Until a deletion is acknowledged, the old index may be read and written.
+            new Event.Deletion(
+                    nanos(12_000),
+                    List.of(look(11_999, true), look(12_001, false)),
+                    List.of(look(11_999, false), look(12_001, true))),
             new Event.LostShardQuery(span(12_000), "left", 503, "no copy of shard 0 of left"),
             new Event.Uncovered(span(20_100), 300, "the cut was made during the fault"),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
@@ -88,6 +95,20 @@ class JudgeTest {
                         "a connection goes back",
                         new Event.Read(
                                 span(280), nanos(260), Mode.REFRESH, cut(0, -1), 100, Optional.empty(), List.of(A1))),
+                lie(
+                        Promise.NEVER_BACKWARDS,
+                        "an HTTP connection goes back",
+                        new Event.Conversation(0, List.of(cut(1, 0), cut(0, 0)))),
+                lie(
+                        Promise.DURABLE,
+                        "a write goes to a deleted index",
+                        new Event.Deletion(nanos(12_000), List.of(), List.of(look(12_001, false)))),
+                lie(
+                        Promise.SCHEMA,
+                        "a deleted index answers",
+                        new Event.Deletion(nanos(12_000), List.of(look(12_001, true)), List.of())),
+                lie(Promise.INDEPENDENT_SHARDS, "a slow node slows all writes a little", timedWrites(36, 36)),
+                lie(Promise.INDEPENDENT_SHARDS, "a slow node slows some writes a lot", timedWrites(10, 111)),
                 lie(Promise.FRESH, "an old cut while healthy", read(3_000, Mode.REFRESH, cut(1, 1), 1_500, A2, B2)),
                 lie(Promise.DURABLE, "an acknowledged write is gone at the end", get(31_000, A1, 1, true)),
                 lie(Promise.DURABLE, "a write is lost and then overwritten", saved(800, new Version(A, 0, 2, 6), 2)),
@@ -167,6 +188,16 @@ class JudgeTest {
     private static Event saved(long at, Version version, long count) {
         return new Event.Write(
                 span(at), version.key(), Kind.INDEX, version.token(), false, new Outcome.Saved(version, count));
+    }
+
+    /** Writes took 10 ms before the fault. In it, two of three take the usual time. */
+    private static Event timedWrites(long usualMillis, long slowestMillis) {
+        var usual = new Span(0, 0, nanos(usualMillis));
+        return new Event.WriteTimes(1, List.of(span(0)), List.of(usual, usual, new Span(0, 0, nanos(slowestMillis))));
+    }
+
+    private static Event.Look look(long at, boolean found) {
+        return new Event.Look(span(at), "a document", found);
     }
 
     private static Event get(long at, Version version, long count, boolean last) {
