@@ -132,6 +132,14 @@ public final class FakeSessions implements Sessions {
         public void set(String name, String value) {}
 
         @Override
+        public long leastCut() {
+            return 0;
+        }
+
+        @Override
+        public void advanceTo(long leastCut) {}
+
+        @Override
         public Map<String, String> reportedSettings() {
             return Map.of(
                     "server_version",

@@ -51,6 +51,12 @@ public interface Session extends AutoCloseable {
 
     Status status();
 
+    /** The id of the oldest cut that the next statement may read, given what this connection has read already. */
+    long leastCut();
+
+    /** For a connection that outlives its sessions: goes on from the {@link #leastCut} of the one before. */
+    void advanceTo(long leastCut);
+
     /** Aborts an open transaction, for a failure that the protocol found by itself. */
     void fail();
 

@@ -38,6 +38,7 @@ public final class Client {
     private volatile Runnable cancelWork = () -> {};
     private ChannelFuture lastWrite;
     private boolean leaving;
+    private long leastCut;
 
     /** Whether the connection's thread has ended. Used on the event loop only. */
     private boolean finished;
@@ -85,6 +86,15 @@ public final class Client {
         Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LOGIN_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> deadline.cancel(false));
         return deadline;
+    }
+
+    /** Where each request has a session of its own, the connection keeps the oldest cut that the next may read. */
+    public long leastCut() {
+        return leastCut;
+    }
+
+    public void advanceTo(long cutId) {
+        leastCut = Math.max(leastCut, cutId);
     }
 
     public ByteBuf newBuffer() {

@@ -24,7 +24,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** {@code POST /_sql}. Each request is a session of one statement. */
+/** {@code POST /_sql}. Each request is a session of one statement, whose cut is no older than its connection's last. */
 public final class SqlEndpoint {
     /** The keys of the body that are settings, and those settings' names. */
     private static final List<Map.Entry<String, String>> SETTINGS = List.of(
@@ -61,7 +61,13 @@ public final class SqlEndpoint {
         return new Reply.Streamed(200, json -> {
             try (Session session = sessions.open(Map.of(), request.caller())) {
                 request.client().whenGone(session::cancel);
-                run(session, body, json);
+                session.advanceTo(request.client().leastCut());
+                try {
+                    run(session, body, json);
+                } finally {
+                    // An error, too, can tell the client what a cut holds.
+                    request.client().advanceTo(session.leastCut());
+                }
             } catch (SqlException e) {
                 ObjectNode details = Json.object()
                         .put("position", e.position(body.get("query").asText()));

@@ -217,6 +217,16 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public long leastCut() {
+        return transaction.leastCut();
+    }
+
+    @Override
+    public void advanceTo(long leastCut) {
+        transaction.advanceTo(leastCut);
+    }
+
+    @Override
     public void fail() {
         transaction.fail();
     }

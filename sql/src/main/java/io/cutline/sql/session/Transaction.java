@@ -105,6 +105,14 @@ final class Transaction {
         return held.read(wanted);
     }
 
+    long leastCut() {
+        return newestCut;
+    }
+
+    void advanceTo(long cutId) {
+        newestCut = Math.max(newestCut, cutId);
+    }
+
     /** Makes the next cut newer than any so far. False if the transaction holds its own. */
     boolean passOverCut() {
         if (held == null) {
