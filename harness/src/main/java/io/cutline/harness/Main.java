@@ -10,6 +10,7 @@ import io.cutline.harness.workload.Share;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -51,6 +52,7 @@ public final class Main {
     private static CommandLine commandLine() {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Path.class, LocalPath::parse)
                 .registerConverter(Share.class, Share::parse)
                 .setExecutionExceptionHandler((thrown, _, _) -> explain(thrown));
     }

@@ -59,6 +59,25 @@ class BackupTest {
     }
 
     @Test
+    void aUrlIsRefusedAndNoFolderIsMade() throws IOException {
+        String script = "cd \"$0\" && exec \"$@\"";
+        String launcher = Program.HOME.resolve("bin/cutline").toString();
+        String http = "--http=" + cluster.node(0).http();
+        String sql = "--sql=" + cluster.node(0).sql();
+        for (List<String> arguments : List.of(
+                List.of("backup", http, sql, "s3://bucket/x", "makers"),
+                List.of("restore", http, sql, "gs://bucket/x"),
+                List.of("load", http, "makers", "https://localhost/x.csv"))) {
+            Stream<String> start = Stream.of("sh", "-c", script, dir.toString(), launcher);
+            Program refused = Program.run(
+                    Map.of(), Stream.concat(start, arguments.stream()).toArray(String[]::new));
+            assertThat(refused.output()).contains("is a URL, and only local files and folders are supported");
+            assertThat(refused.exitCode()).isNotZero();
+            assertThat(dir).isEmptyDirectory();
+        }
+    }
+
+    @Test
     void aNewClusterGivesEqualAnswers() throws IOException {
         rest.put("/awkward", """
                 {"settings": {"number_of_shards": 3, "number_of_replicas": 1, "max_terms_count": 99},
