@@ -14,6 +14,12 @@ public interface Result extends AutoCloseable {
     /** The next rows, never none, or empty at the end. Throws if the whole answer cannot be given. */
     Optional<Batch> next();
 
+    /**
+     * Says that the client has all the rows that it asked for. As in PostgreSQL, the time until it asks again is not the
+     * statement's, and each fetch gets the whole of {@code statement_timeout}.
+     */
+    default void suspend() {}
+
     /** PostgreSQL's command tag, such as {@code SET}, or {@code SELECT 3} if the caller sent three rows. */
     String tag(long rowsSent);
 

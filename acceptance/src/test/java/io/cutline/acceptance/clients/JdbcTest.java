@@ -104,6 +104,22 @@ class JdbcTest {
     }
 
     @Test
+    void theTimeBetweenFetchesIsNotTheStatements() throws Exception {
+        connection.setAutoCommit(false);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = '5s'");
+            statement.setFetchSize(700);
+            ResultSet rows = statement.executeQuery("SELECT n FROM parts");
+            Thread.sleep(Duration.ofMillis(5500));
+            int count = 0;
+            while (rows.next()) {
+                count++;
+            }
+            assertThat(count).isEqualTo(SharedCluster.PARTS);
+        }
+    }
+
+    @Test
     void anErrorHasAStateAPositionAndAHintAndFailsTheTransaction() throws SQLException {
         connection.setAutoCommit(false);
         try (Statement statement = connection.createStatement()) {

@@ -44,6 +44,7 @@ final class Cursor implements AutoCloseable {
         if (ended) {
             out.commandComplete(result.tag(sent));
         } else {
+            result.suspend();
             out.signal(Output.Signal.PORTAL_SUSPENDED);
         }
     }

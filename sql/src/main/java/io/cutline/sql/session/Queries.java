@@ -179,6 +179,17 @@ final class Queries implements QueryResult.Owner {
     }
 
     @Override
+    public void resumed(Watch watch) {
+        watch.limitTo(settings.duration(Setting.STATEMENT_TIMEOUT), Watch.STATEMENT_TIMEOUT);
+    }
+
+    /** An open cursor holds memory and a cut, so one that has been forgotten must still end. */
+    @Override
+    public void suspended(Watch watch) {
+        watch.limitTo(settings.duration(Setting.IDLE_CURSOR_TIMEOUT), "an idle cursor (cutline.idle_cursor_timeout)");
+    }
+
+    @Override
     public void failed() {
         transaction.fail();
     }

@@ -17,6 +17,10 @@ final class QueryResult implements Result {
     interface Owner {
         void reading(Watch watch);
 
+        void resumed(Watch watch);
+
+        void suspended(Watch watch);
+
         void failed();
 
         void closed(QueryResult result);
@@ -41,6 +45,7 @@ final class QueryResult implements Result {
     private Supplier<Optional<Run>> rerun;
     private boolean closed;
     private boolean complete;
+    private boolean suspended;
 
     /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
     QueryResult(Run run, Supplier<Optional<Run>> rerun, List<Column> columns, Watch watch, Owner owner) {
@@ -68,6 +73,10 @@ final class QueryResult implements Result {
                 throw ErrorCode.CANCELLED.error("the result was closed before its last row");
             }
             owner.reading(watch);
+            if (suspended) {
+                suspended = false;
+                owner.resumed(watch);
+            }
             Optional<Batch> next = nextRows();
             if (next.isEmpty()) {
                 complete = true;
@@ -78,6 +87,14 @@ final class QueryResult implements Result {
             close();
             owner.failed();
             throw CutlineException.of(e);
+        }
+    }
+
+    @Override
+    public void suspend() {
+        if (!closed) {
+            suspended = true;
+            owner.suspended(watch);
         }
     }
 

@@ -14,6 +14,7 @@ enum Setting {
     FRESHNESS("cutline.freshness", "refresh", Syntax.oneOf("refresh", "latest")),
     MIN_CUT("cutline.min_cut", "0", Syntax::cutId),
     MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
+    IDLE_CURSOR_TIMEOUT("cutline.idle_cursor_timeout", "10min", Syntax::duration),
     CACHE("cutline.cache", "on", Syntax::bool),
     KEY_TRAVEL("cutline.key_travel", "auto", Syntax.oneOf("auto", "exact", "filter")),
     LAST_CUT("cutline.last_cut", "null", null),

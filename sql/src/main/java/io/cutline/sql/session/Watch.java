@@ -12,7 +12,10 @@ import java.util.function.Consumer;
 
 /** Ends one statement early, when its client cancels it or its time runs out. */
 final class Watch implements AutoCloseable {
-    private final Optional<Scheduler.Timer> timer;
+    static final String STATEMENT_TIMEOUT = "statement timeout (statement_timeout)";
+
+    private final Scheduler scheduler;
+    private Optional<Scheduler.Timer> timer = Optional.empty();
     private CutlineException reason;
     private Consumer<CutlineException> stop = _ -> {};
 
@@ -20,9 +23,14 @@ final class Watch implements AutoCloseable {
 
     /** @param timeout zero for none */
     Watch(Scheduler scheduler, Duration timeout) {
-        this.timer = timeout.isZero()
-                ? Optional.empty()
-                : Optional.of(scheduler.schedule(timeout, () -> cancel("statement timeout (statement_timeout)")));
+        this.scheduler = scheduler;
+        limitTo(timeout, STATEMENT_TIMEOUT);
+    }
+
+    /** Replaces the time limit by one that counts from now, or by none if it is zero. */
+    void limitTo(Duration timeout, String cause) {
+        timer.ifPresent(Scheduler.Timer::cancel);
+        timer = timeout.isZero() ? Optional.empty() : Optional.of(scheduler.schedule(timeout, () -> cancel(cause)));
     }
 
     /** From any thread. */

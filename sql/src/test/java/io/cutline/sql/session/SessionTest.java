@@ -178,6 +178,30 @@ class SessionTest {
         assertThat(run(QUERY)).containsExactly("SELECT 0");
     }
 
+    @Test
+    void aSuspendedCursorHasATimeLimitOfItsOwn() {
+        Result patient = session.run(QUERY).next();
+        patient.suspend();
+        node.pass(Duration.ofMinutes(9));
+        assertThat(patient.next()).isEmpty();
+
+        Result forgotten = session.run(QUERY).next();
+        forgotten.suspend();
+        node.pass(Duration.ofMinutes(10));
+        assertThatThrownBy(forgotten::next).hasMessageContaining("cutline.idle_cursor_timeout");
+    }
+
+    @Test
+    void theNextFetchIsTimedAgain() throws InterruptedException {
+        node.rowsStall = true;
+        Result cursor = session.run(QUERY).next();
+        cursor.suspend();
+        CompletableFuture<?> fetch = CompletableFuture.runAsync(cursor::next, Thread::startVirtualThread);
+        node.waits.take();
+        node.pass(Duration.ofMinutes(5));
+        assertThatThrownBy(fetch::join).hasMessageContaining("statement_timeout");
+    }
+
     private Throwable interrupted(Runnable interruption) throws InterruptedException {
         CompletableFuture<?> running = CompletableFuture.runAsync(() -> run(QUERY), Thread::startVirtualThread);
         node.waits.take();
