@@ -46,9 +46,18 @@ Every field of every index is put in the plan, even to describe one. Thousands o
 Planning an ordinary join with three function calls, in three JVMs each, took 98, 138 and 133 µs of CPU before and 142, 90
 and 121 after. No difference shows through that noise. A hit in the plan cache gains one test of a boolean.
 
+## No more guessing at a driver's questions
+
+pgjdbc's three questions about `interval` used to be recognised by how they began, and replaced by their answers. The query
+behind `getTypeInfo` begins like one of them, so it got the wrong one, and so could any user's query. Now `pg_type` has what they
+read, and they run as written. Drivers up to 42.7.13 number the search path in a subquery that needs `generate_series` and
+arrays. That one subquery is still known by sight, but token for token, and is replaced by the row that it gives.
+
+A schema browser that joined columns to `pg_type` by `typelem` got no rows and no error, since there were no array types. Following
+the other oids showed the same for collations and access methods, and `to_regclass` and `to_regtype` knew too few names.
+
 ## Left
 
-- `TypeProbes` still recognises pgjdbc's three questions about `interval` by their text.
 - Casts to `real` and `char(n)`. Each needs a type of its own to be right: `real` rounds and prints otherwise, and `char(n)`
   ignores its padding in comparisons. An alias for `double precision` or `text` would give wrong answers.
 - A subquery in `LIMIT`.

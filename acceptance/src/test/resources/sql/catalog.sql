@@ -10,10 +10,23 @@ SELECT count(*) FROM sales s JOIN pg_attribute a ON a.attname = 'qty' AND a.attr
 WITH pg_class AS (SELECT 1 AS x) SELECT x, to_regclass('absent') IS NULL AS absent FROM pg_class
 SELECT information_schema.tables.table_name::text, 'pg_class'::regclass::text, NULL::regclass::text FROM information_schema.tables WHERE table_name = 'sales'
 error SELECT 'absent'::regclass
+-- An oid that one table gives is found in the table that it refers to.
+SELECT a.attname::text, t.typname::text FROM pg_attribute a JOIN pg_type t ON t.typelem = a.atttypid WHERE t.typcategory = 'A' AND a.attrelid = 'sales'::regclass AND a.attname IN ('qty', 'price', 'paid', 'at')
+SELECT e.typname::text, t.oid::int, t.typname::text, t.typlen, t.typtype::text, t.typcategory::text, t.typarray::int, format_type(t.oid, NULL) FROM pg_type e JOIN pg_type t ON t.oid = e.typarray AND t.typelem = e.oid WHERE e.oid IN (16, 19, 20, 21, 23, 25, 26, 700, 701, 1042, 1043, 1082, 1114, 1184, 1186, 1700)
+SELECT typname::text, typlen, typcategory::text, typinput::text, typdelim::text, typcollation::int, format_type(oid, NULL) FROM pg_type WHERE oid IN (16, 19, 20, 21, 23, 25, 26, 700, 701, 1042, 1043, 1082, 1114, 1184, 1186, 1700, 1009, 1016)
+SELECT t.typname::text, c.collname::text FROM pg_type t JOIN pg_collation c ON c.oid = t.typcollation WHERE t.oid IN (19, 23, 25)
+SELECT count(*) > 0 FROM pg_attribute a JOIN pg_collation c ON c.oid = a.attcollation WHERE a.attrelid = 'makers'::regclass
+SELECT m.amname::text FROM pg_class c JOIN pg_am m ON m.oid = c.relam WHERE c.relname = 'sales'
+SELECT to_regtype('int')::int, to_regtype('pg_catalog.int8')::int, to_regtype('DECIMAL')::int, to_regtype('varchar')::int, to_regtype('int[]')::int, to_regtype('_text')::int, to_regtype('absent')::int, format_type(99999999, NULL), format_type(NULL, NULL)
+SELECT to_regclass('pg_type')::int, to_regclass('pg_catalog.pg_namespace')::int, 1249::regclass::text
+-- What drivers ask about a type that they do not know by heart.
+SELECT typname::text, typinput = 'pg_catalog.array_in'::regproc FROM pg_type WHERE oid IN (1186, 1187) AND NOT pg_is_other_temp_schema(typnamespace)
+SELECT nspname::text, nspname = ANY (current_schemas(true)) FROM pg_namespace WHERE nspname IN ('pg_catalog', 'information_schema')
+SELECT count(*) FROM pg_namespace n JOIN (select s.r, (current_schemas(false))[s.r] as nspname from generate_series(1, array_upper(current_schemas(false), 1)) as s(r)) AS p USING (nspname) WHERE p.r = 1
 -- What is missing fails as soon as a row needs it.
 SELECT polname::text FROM pg_policy WHERE 0 = ANY (polroles)
 unsupported SELECT array_to_string(ARRAY(SELECT 1), ',') FROM pg_class
 unsupported SELECT (array_agg(polname))[1] FROM pg_policy
-unsupported SELECT relname FROM pg_class WHERE relname = ANY (current_schemas(true))
+unsupported SELECT relname, current_schemas(true) FROM pg_class
 unsupported SELECT row_number() OVER (ORDER BY relkind) FROM pg_class
 unsupported SELECT * FROM pg_catalog.pg_proc

@@ -51,6 +51,21 @@ class CatalogTest {
         assertThat(rows(about.getPrimaryKeys(null, null, "parts"))).isEmpty();
     }
 
+    @Test
+    void jdbcListsTypes() throws SQLException {
+        assertThat(rows(connection.getMetaData().getTypeInfo(), "TYPE_NAME", "DATA_TYPE"))
+                .contains("int8 " + Types.BIGINT, "interval " + Types.OTHER, "_int8 " + Types.ARRAY);
+    }
+
+    @Test
+    void aQueryThatBeginsLikeOneOfTheDriversGetsItsOwnAnswer() throws SQLException {
+        String query = "SELECT pg_type.oid, typname FROM pg_catalog.pg_type WHERE typname = ?";
+        try (var statement = connection.prepareStatement(query)) {
+            statement.setString(1, "int8");
+            assertThat(rows(statement.executeQuery(), "oid", "typname")).containsExactly("20 int8");
+        }
+    }
+
     /** From its fifth run the driver keeps the statement on the server. */
     @Test
     void aPreparedStatementSeesNewIndices() throws SQLException {

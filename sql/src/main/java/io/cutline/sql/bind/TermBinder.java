@@ -127,6 +127,10 @@ final class TermBinder {
     private Expr cast(Term.Cast cast) {
         if (CatalogBinder.namesObjects(cast.type())) {
             return binder.catalog().oidOf(cast, expr(cast.operand()));
+        } else if (cast.type().equals("regproc")) {
+            return binder.catalog()
+                    .function("regprocin", List.of(expr(cast.operand())), cast.at())
+                    .orElseThrow();
         }
         boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
         return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());

@@ -232,7 +232,8 @@ final class QueryParser {
         boolean lateral = tokens.accept("lateral");
         From from;
         if (tokens.seesSubquery()) {
-            from = new Query.Derived(tokens.inParentheses(this::query), lateral);
+            Query query = SearchPath.accept(tokens).orElseGet(() -> tokens.inParentheses(this::query));
+            from = new Query.Derived(query, lateral);
         } else {
             from = tokens.sees("(") ? tokens.inParentheses(this::joins) : table();
         }

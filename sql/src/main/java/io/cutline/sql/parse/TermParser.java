@@ -172,13 +172,27 @@ final class TermParser {
         return Term.Unsupported.array(List.of(array, index), at);
     }
 
+    /** {@code name = ANY (current_schemas(implicit))}, which needs no array since the search path is fixed. */
+    private static Term inSearchPath(Term name, Term implicit, int at) {
+        Term isPublic = new Term.Infix("=", name, new Term.Text("public", at), at);
+        Term isCatalog = new Term.Infix("=", name, new Term.Text("pg_catalog", at), at);
+        return new Term.Logic(Op.OR, List.of(isPublic, new Term.Logic(Op.AND, List.of(implicit, isCatalog), at)), at);
+    }
+
     /** There are no arrays, but one that is spelled out is only a list. */
     private Term quantified(Term left, String symbol, boolean all, int at) {
         if (tokens.seesSubquery()) {
             return new Term.Quantified(left, symbol, all, subquery.get(), at);
         } else if (!symbol.equals(all ? "<>" : "=") || !tokens.accept("(", "array", "[")) {
             int arrayAt = tokens.at();
-            return Term.Unsupported.array(List.of(left, tokens.inParentheses(this::term)), arrayAt);
+            Term array = tokens.inParentheses(this::term);
+            return !all
+                            && symbol.equals("=")
+                            && array instanceof Term.Call call
+                            && call.name().equals("current_schemas")
+                            && call.args().size() == 1
+                    ? inSearchPath(left, call.args().getFirst(), at)
+                    : Term.Unsupported.array(List.of(left, array), arrayAt);
         }
         Term in = new Term.In(left, tokens.list(this::term), at);
         tokens.expect("]");

@@ -65,7 +65,7 @@ final class SqlSession implements Session {
     @Override
     public Prepared prepare(String text, List<Type> declared) {
         return guarded(() -> {
-            List<List<Token>> statements = Lexer.statements(TypeProbes.rewrite(text));
+            List<List<Token>> statements = Lexer.statements(text);
             List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
             if (statements.size() > 1) {
                 throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
