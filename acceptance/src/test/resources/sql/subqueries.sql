@@ -108,3 +108,31 @@ SELECT id FROM sales WHERE qty > (SELECT max(qty) FROM nothings) OR id = (SELECT
 SELECT id FROM sales WHERE (code, part) = (SELECT code, part FROM sales ORDER BY id LIMIT 1)
 SELECT id, (qty, id) < (SELECT max(qty), min(id) FROM sales t WHERE t.code = s.code) FROM sales s
 error SELECT id FROM sales WHERE (id, qty) = (SELECT id, qty FROM sales)
+
+-- A subquery fails only for the rows that reach it
+SELECT id, coalesce(nullif(qty = 0, false)::int, (SELECT count(*) FROM parts p WHERE p.id < 10 / s.qty)) FROM sales s
+SELECT id, coalesce(nullif(qty = 0, false)::int, (SELECT count(*) FROM parts p WHERE p.id = 10 / s.qty)) FROM sales s
+SELECT id, coalesce(id, (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id)) FROM sales s
+SELECT id, coalesce(id, (SELECT max(10 / t.qty) FROM sales t WHERE t.id = s.id)) FROM sales s
+SELECT id, coalesce(id, (SELECT 10 / qty FROM sales WHERE qty = 0 LIMIT 1)) FROM parts
+SELECT id, coalesce(id, (SELECT max(id) FROM sales WHERE 10 / qty > 1)) FROM parts
+SELECT id, coalesce(id, (SELECT name::int FROM makers m WHERE m.id = p.id)) FROM parts p
+SELECT id, coalesce(id, (SELECT max(d.r) FROM (SELECT id, 10 / qty AS r FROM sales) d WHERE d.id = p.id)) FROM parts p
+SELECT id, coalesce(id, (SELECT (SELECT t.id FROM sales t WHERE t.id > m.id) FROM makers m WHERE m.id = p.id)) FROM parts p
+SELECT id, coalesce((SELECT t.id FROM sales t WHERE t.id = s.id), (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id)) FROM sales s
+SELECT id, CASE WHEN qty <> 0 THEN (SELECT count(*) FROM parts p WHERE p.id = 10 / s.qty) END FROM sales s
+SELECT id, CASE WHEN qty <> 0 THEN 10 / qty IN (SELECT id FROM parts) END FROM sales
+SELECT id, CASE WHEN qty <> 0 THEN 10 / qty > ALL (SELECT id FROM parts) END FROM sales
+SELECT id, CASE WHEN qty <> 0 THEN CASE WHEN 10 / qty > 1 THEN (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id) END END FROM sales s
+SELECT id, CASE WHEN 10 / (abs(qty)::bigint + 1) < 10 THEN (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id) END FROM sales s
+SELECT id, CASE WHEN EXISTS (SELECT 1 FROM sales t WHERE t.id = s.id AND t.qty <> 0) THEN (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id) END FROM sales s
+SELECT id, CASE WHEN id < 0 THEN EXISTS (SELECT 1 FROM sales WHERE 10 / qty > 100) END FROM parts
+SELECT id, CASE WHEN id < 0 THEN id IN (SELECT 10 / qty FROM sales) END FROM parts
+SELECT id FROM parts WHERE id >= 0 OR id IN (SELECT 10 / qty FROM sales)
+SELECT id FROM sales s WHERE qty = 0 OR EXISTS (SELECT 1 FROM parts p WHERE p.id = 10 / s.qty)
+SELECT id, CASE WHEN id < 2 THEN id IN (SELECT 10 / qty FROM sales WHERE qty <> 0) END FROM parts
+SELECT id, (SELECT max(coalesce(t.id, (SELECT max(10 / u.qty) FROM sales u WHERE u.id = t.id))) FROM sales t WHERE t.code = m.code) FROM makers m
+SELECT id, (SELECT bool_or(t.id >= 0 OR t.id IN (SELECT 10 / qty FROM sales)) FROM sales t WHERE t.code = m.code) FROM makers m
+error SELECT id, coalesce(nullif(id, 1), (SELECT max(10 / qty) FROM sales)) FROM parts
+error SELECT id, CASE WHEN id = 1 THEN id IN (SELECT 10 / qty FROM sales) END FROM parts
+error SELECT id, coalesce(nullif(qty, 0), (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id)) FROM sales s

@@ -12,6 +12,7 @@ import io.cutline.join.plan.Plan.Join.Kind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 
 /** An operator. Those named as in {@code Plan} mean the same. Trees share subtrees, so hash them by identity. */
 public sealed interface Node {
@@ -35,6 +36,21 @@ public sealed interface Node {
             case Aggregate aggregate -> List.of(aggregate.input());
             case Sort sort -> List.of(sort.input());
             case Union union -> union.arms();
+        };
+    }
+
+    default Node withInputs(UnaryOperator<Node> change) {
+        return switch (this) {
+            case Scan _, Values _ -> this;
+            case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
+            case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
+            case Join(var kind, var left, var right, var condition) ->
+                new Join(kind, change.apply(left), change.apply(right), condition);
+            case Aggregate(var input, var groupBy, var calls, var results) ->
+                new Aggregate(change.apply(input), groupBy, calls, results);
+            case Sort(var input, var partition, var keys, var offset, var limit) ->
+                new Sort(change.apply(input), partition, keys, offset, limit);
+            case Union(var columns, var arms) -> new Union(columns, Lists.map(arms, change));
         };
     }
 

@@ -25,8 +25,9 @@ public final class Unnester {
     private final Workspace workspace;
     private final Node base;
     private final Map<List<Expr>, Expr> joined = new HashMap<>();
-    /** What holds wherever the expression at hand is evaluated: the WHEN of its THEN, for one. */
-    private final List<Expr> guards = new ArrayList<>();
+
+    /** Those of the expression at hand. */
+    private Guards guards = Guards.NONE;
 
     private Node node;
 
@@ -59,7 +60,7 @@ public final class Unnester {
     public Expr value(Expr expr) {
         Optional<Subquery> subquery = workspace.subquery(expr);
         if (subquery.isPresent()) {
-            List<Expr> use = Lists.concat(guards, List.of(expr));
+            List<Expr> use = guards.and(expr).conditions();
             if (!joined.containsKey(use)) {
                 joined.put(use, join(subquery.get()));
             }
@@ -70,19 +71,24 @@ public final class Unnester {
 
     /** Notes, for each argument, what must hold for it to be reached. */
     private Expr lazily(Expr.Call call) {
-        int outerGuards = guards.size();
+        Guards outer = guards;
+        Guards beforeWhen = guards;
         List<Expr> args = new ArrayList<>();
         for (Expr arg : call.args()) {
-            args.add(value(arg));
+            Expr value = value(arg);
+            args.add(value);
             if (call.op() == Op.AND || call.op() == Op.OR) {
-                guards.add(isNot(arg, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
+                guards = guards.and(isNot(value, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
+            } else if (call.op() == Op.COALESCE) {
+                guards = guards.and(Terms.isNull(value));
             } else if (call.op() == Op.CASE && args.size() % 2 == 1) {
-                guards.add(arg);
+                beforeWhen = guards;
+                guards = guards.and(value);
             } else if (call.op() == Op.CASE) {
-                guards.add(isNot(guards.removeLast(), Expr.TRUE));
+                guards = beforeWhen.and(isNot(args.get(args.size() - 2), Expr.TRUE));
             }
         }
-        guards.subList(outerGuards, guards.size()).clear();
+        guards = outer;
         return new Expr.Call(call.op(), call.type(), args);
     }
 
@@ -116,11 +122,11 @@ public final class Unnester {
 
     private Expr join(Subquery subquery) {
         return switch (subquery) {
-            case Subquery.Scalar(Node rows) -> scalar(rows);
-            case Subquery.Exists(Node rows) -> exists(open(presence(rows)));
+            case Subquery.Scalar(Node rows) -> scalar(gatedIfCorrelated(rows));
+            case Subquery.Exists(Node rows) -> exists(open(gatedIfCorrelated(presence(rows))));
             case Subquery.Any nested -> {
                 Subquery.Any any = nested.map(this::value);
-                Opened rows = open(any.rows());
+                Opened rows = open(gated(any.rows()));
                 Expr matches = exists(rows.and(any.comparisons()));
                 Expr mightMatch = mightMatch(rows, any);
                 Expr unknown = new Expr.Literal(Type.BOOLEAN, null);
@@ -143,7 +149,8 @@ public final class Unnester {
     }
 
     private Expr exists(Opened rows) {
-        Keyed keyed = decorrelator(Terms.variables(rows.conditions())).keysOfMatches(rows);
+        boolean fragile = rows.conditions().stream().anyMatch(Terms::isFragile);
+        Keyed keyed = decorrelator(Terms.variables(rows.conditions()), fragile).keysOfMatches(rows);
         Ref count = workspace.fresh(Type.BIGINT);
         Node.Aggregate counts = new Node.Aggregate(keyed.rows(), keyed.keys(), List.of(COUNT_ROWS), List.of(count));
         joinGroups(counts, keyed);
@@ -168,7 +175,8 @@ public final class Unnester {
 
     /** Joins an aggregate that gives one row for each outer row, and returns a value computed from its results. */
     private Expr total(Node.Aggregate total, Expr value) {
-        Keyed keyed = decorrelator(workspace.reads(total)).openByKeys(total.input());
+        Keyed keyed =
+                decorrelator(workspace.reads(total), workspace.isFragile(total)).openByKeys(total.input());
         List<Ref> results = workspace.fresh(total.results());
         joinGroups(new Node.Aggregate(keyed.rows(), keyed.keys(), total.calls(), results), keyed);
         List<Expr> orEmpty = IntStream.range(0, results.size())
@@ -179,22 +187,54 @@ public final class Unnester {
 
     private void joinGroups(Node.Aggregate groups, Keyed keyed) {
         Kind kind = keyed.conditions().isEmpty() ? Kind.INNER : Kind.LEFT;
-        node = new Node.Join(kind, node, groups, Exprs.and(keyed.conditions()));
+        List<Expr> conditions = Lists.map(keyed.conditions(), condition -> guards.protect(condition, keyed.keys()));
+        node = new Node.Join(kind, node, groups, Exprs.and(conditions));
     }
 
     private Opened open(Node rows) {
-        return decorrelator(workspace.reads(rows)).open(rows);
+        return decorrelator(workspace.reads(rows), workspace.isFragile(rows)).open(rows);
+    }
+
+    /** A subquery that reads no outer value and gives one row needs no gate: its error is raised only where it is used. */
+    private Node gatedIfCorrelated(Node rows) {
+        return workspace.reads(rows).intersects(Terms.variables(node.columns())) ? gated(rows) : rows;
+    }
+
+    private Node gated(Node rows) {
+        return guards.isEmpty() || !workspace.isFragile(rows)
+                ? rows
+                : guards.gate(workspace, rows, outerRows(new BitSet(), guards));
     }
 
     /**
-     * The outer rows may get copied. Those from before any subquery was joined are cheaper, and nearly always do. The copy
-     * leaves out rows that never reach the subquery, so that {@code CASE WHEN n <> 0 THEN (SELECT x / n ...)} cannot fail.
+     * The outer rows may get copied. The copy leaves out rows that never reach the subquery, so that {@code CASE WHEN n <> 0
+     * THEN (SELECT x / n ...)} cannot fail. For a subquery that cannot fail anyway, only the cheap guards are applied.
      */
-    private Decorrelator decorrelator(BitSet needed) {
+    private Decorrelator decorrelator(BitSet needed, boolean fragile) {
+        BitSet gained = gained();
+        Guards applied = fragile
+                ? guards
+                : new Guards(Lists.filter(
+                        guards.conditions(), guard -> !Terms.reads(guard, gained) && !Terms.isFragile(guard)));
+        return new Decorrelator(workspace, applied.filter(outerRows(needed, applied)));
+    }
+
+    /**
+     * The rows from before any subquery was joined are cheaper, and nearly always do. But a guard that can fail may count on
+     * an earlier subquery to have dropped some.
+     */
+    private Node outerRows(BitSet needed, Guards applied) {
+        BitSet gained = gained();
+        boolean baseWillDo = !gained.intersects(needed)
+                && applied.conditions().stream()
+                        .noneMatch(guard -> Terms.reads(guard, gained) || Terms.isFragile(guard));
+        return baseWillDo ? base : node;
+    }
+
+    private BitSet gained() {
         BitSet gained = Terms.variables(node.columns());
         gained.andNot(Terms.variables(base.columns()));
-        List<Expr> usable = Lists.filter(guards, guard -> !workspace.hasSubquery(guard) && !Terms.isFragile(guard));
-        return new Decorrelator(workspace, (gained.intersects(needed) ? node : base).where(usable));
+        return gained;
     }
 
     /** Strips what cannot change whether there is a row. */

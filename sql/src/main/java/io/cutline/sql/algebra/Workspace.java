@@ -18,6 +18,7 @@ public final class Workspace {
 
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
     private int variables;
 
     public Ref fresh(Type type) {
@@ -73,6 +74,24 @@ public final class Workspace {
                     }
                 });
         return all;
+    }
+
+    /** Whether any expression in a tree is {@linkplain Terms#isFragile fragile}. */
+    boolean isFragile(Node node) {
+        Boolean known = fragile.get(node);
+        if (known == null) {
+            known = node.expressions().stream().anyMatch(Terms::isFragile)
+                    || node.inputs().stream().anyMatch(this::isFragile);
+            fragile.put(node, known);
+        }
+        return known;
+    }
+
+    /** Says that a tree reads these variables from its own copy of the outer rows, and so is not correlated by them. */
+    void noteCopy(Node node, BitSet outerVariables) {
+        BitSet others = (BitSet) reads(node).clone();
+        others.andNot(outerVariables);
+        reads.put(node, others);
     }
 
     /** The variables that a tree reads, its own among them. The caller must not change the set. */
