@@ -19,6 +19,7 @@
     <module>join</module>
     <module>sql</module>
     <module>server</module>
+    <module>planted</module>
     <module>harness</module>
     <module>acceptance</module>
   </modules>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-planted</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

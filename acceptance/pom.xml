@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>io.cutline</groupId>
+      <artifactId>cutline-planted</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
       <artifactId>cutline-server</artifactId>
       <scope>test</scope>
     </dependency>

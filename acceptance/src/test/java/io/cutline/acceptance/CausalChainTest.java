@@ -16,9 +16,11 @@ import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.WriteMix;
+import io.cutline.planted.PlantedBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -59,7 +61,10 @@ class CausalChainTest {
 
     @Test
     void readingEachShardsNewestReaderTears() {
-        run(LocalCluster.ofNodes(NODES).property("cutline.plantedBug", "newest-readers"), () -> !torn.isEmpty());
+        run(
+                LocalCluster.ofNodes(NODES)
+                        .environment(Map.of("CUTLINE_JAVA_OPTS", PlantedBug.NEWEST_READERS.javaOption())),
+                () -> !torn.isEmpty());
     }
 
     private void run(LocalCluster.Builder nodes, Callable<Boolean> enough) {

@@ -3,9 +3,11 @@ package io.cutline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.harness.local.Processes;
+import io.cutline.planted.PlantedBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -55,14 +57,20 @@ class FaultCheckTest {
                 "apply-resent-writes    | Applied at most once | --no-timing --faults pause --rounds 8"
             })
     void aPlantedBugIsCaught(String bug, String promise, String options) throws Exception {
-        String report = check("-Dcutline.plantedBug=" + bug + " " + options, 1);
+        String report = check(
+                options, 1, Map.of("CUTLINE_JAVA_OPTS", PlantedBug.named(bug).javaOption()));
         assertThat(report).containsPattern("\n" + promise + " +BROKEN");
     }
 
     private String check(String options, int exitCode) throws IOException, InterruptedException {
+        return check(options, exitCode, Map.of());
+    }
+
+    private String check(String options, int exitCode, Map<String, String> environment)
+            throws IOException, InterruptedException {
         List<String> command = Processes.cutline((LIGHT_LOAD + " " + options).split(" "));
         command.add("--dir=" + dir.resolve("nodes"));
-        try (var check = new Program(command, dir)) {
+        try (var check = new Program(command, dir, environment)) {
             assertThat(check.awaitExit()).as(check::output).isEqualTo(exitCode);
             return check.output();
         }

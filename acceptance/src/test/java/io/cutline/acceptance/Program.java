@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** A command that a test runs in the background, with its output in a file. */
@@ -19,9 +20,14 @@ final class Program implements AutoCloseable {
     private final Process process;
 
     Program(List<String> command, Path dir) throws IOException {
+        this(command, dir, Map.of());
+    }
+
+    Program(List<String> command, Path dir, Map<String, String> environment) throws IOException {
         output = dir.resolve("output.txt");
-        process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().putAll(environment);
+        process = builder.redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
     }

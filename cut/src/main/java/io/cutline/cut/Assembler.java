@@ -5,7 +5,6 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -82,7 +81,7 @@ final class Assembler {
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
-        if (ticks++ % (PlantedBug.RARE_CUTS.isPlanted() ? 40 : 2) == 0) {
+        if (ticks++ % 2 == 0) {
             unasked.addLast(new Round(now));
         }
         // A cluster that is forming has enough to do, and no cuts to make.

@@ -5,7 +5,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ final class CutBoard implements Cuts {
     /** No history is kept for an older cut that nobody holds, whatever staleness a query would accept. */
     private static final Duration MAX_AGE = Duration.ofMinutes(10);
 
-    private record Waiter(Wanted wanted, long sinceNanos, CompletableFuture<CutLease> lease) {}
+    record Waiter(Wanted wanted, long sinceNanos, CompletableFuture<CutLease> lease) {}
 
     private final Scheduler scheduler;
     private final Catalog catalog;
@@ -61,16 +60,12 @@ final class CutBoard implements Cuts {
         return waiter.lease();
     }
 
-    private Optional<DatedCut> find(Waiter waiter) {
+    Optional<DatedCut> find(Waiter waiter) {
         Wanted wanted = waiter.wanted();
-        boolean latest = wanted.latest() && !PlantedBug.LATEST_DOES_NOT_WAIT.isPlanted();
-        if (PlantedBug.SHARE_HELD_CUT.isPlanted() && !latest && !leases.isEmpty()) {
-            return Optional.of(inUse().getFirst());
-        }
         return newestCovering(wanted.indices())
                 .filter(_ -> withLostWrites(wanted.indices()).isEmpty())
                 .filter(found -> found.cut().id() >= wanted.leastId())
-                .filter(found -> !latest || found.beforeNanos() > waiter.sinceNanos())
+                .filter(found -> !wanted.latest() || found.beforeNanos() > waiter.sinceNanos())
                 .filter(found -> found.beforeNanos() > waiter.sinceNanos()
                         || found.ageAt(scheduler.nanoTime()).compareTo(wanted.maxStaleness()) <= 0)
                 .filter(_ -> !expectsFresher(waiter));

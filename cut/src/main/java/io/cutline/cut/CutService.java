@@ -7,7 +7,6 @@ import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -65,7 +64,7 @@ public final class CutService implements Cuts {
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.bulletin = bulletin;
-        this.timelines = PlantedBug.NEWEST_READERS.isPlanted() ? asOfLastRefresh(timelines) : timelines;
+        this.timelines = timelines;
         this.board = new CutBoard(scheduler, catalog);
         this.retention = new Retention(transport, scheduler, catalog, shards, board, tree);
         this.branches = new Branches(transport, scheduler, catalog, tree, this::relay);
@@ -198,16 +197,5 @@ public final class CutService implements Cuts {
     /** The number of leases that queries on this node hold. */
     public int leases() {
         return board.inUse().size();
-    }
-
-    /** The planted bug: each group answers as of its own last refresh, which comes once a second. */
-    static Timelines asOfLastRefresh(Timelines honest) {
-        return (group, early, _) -> {
-            long refreshed = early
-                    - Math.floorMod(
-                            early + group.getLeastSignificantBits(),
-                            Duration.ofSeconds(1).toNanos());
-            return honest.committedAt(group, refreshed, refreshed);
-        };
     }
 }

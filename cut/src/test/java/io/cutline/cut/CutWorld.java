@@ -160,7 +160,11 @@ final class CutWorld {
                 local.get(group).timeline().committedAt(new Led(local.get(group).raft(), bug), early, late);
         return switch (bug) {
             case NO_REFUSAL_CHECK -> (group, early, _) -> honest.committedAt(group, early, early - 1);
-            case NEWEST_READERS -> CutService.asOfLastRefresh(honest);
+            case NEWEST_READERS ->
+                (group, early, _) -> {
+                    long refreshed = early - Math.floorMod(early + group.getLeastSignificantBits(), 1_000_000_000L);
+                    return honest.committedAt(group, refreshed, refreshed);
+                };
             default -> honest;
         };
     }

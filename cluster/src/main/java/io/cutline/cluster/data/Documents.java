@@ -9,7 +9,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Lookup;
@@ -75,10 +74,9 @@ public final class Documents {
             byGroup.computeIfAbsent(index.groupOf(shard).id(), _ -> new ArrayList<>())
                     .add(new Routed(i, shard, writes.get(i)));
         }
-        CompletableFuture<List<WriteResult>> written = forEachGroup(
+        return forEachGroup(
                         index, group -> sendFrom(0, index, group, byGroup.getOrDefault(group.id(), List.of()), results))
                 .thenApply(_ -> Arrays.asList(results));
-        return PlantedBug.WRITE_ASKS_EVERY_GROUP.isPlanted() ? count(index).thenCompose(_ -> written) : written;
     }
 
     private record Routed(int position, int shard, Write write) {}

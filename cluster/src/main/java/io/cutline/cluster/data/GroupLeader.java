@@ -9,7 +9,6 @@ import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.NotAppended;
 import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.core.CutlineException;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
@@ -107,9 +106,6 @@ final class GroupLeader {
         CompletableFuture<Outcome> underWay = submitted.get(apply.id());
         if (underWay != null) {
             return underWay.thenCompose(this::acknowledge);
-        }
-        if (PlantedBug.APPLY_RESENT_WRITES.isPlanted()) {
-            return submit(request.term(), apply);
         }
         return switch (machine.recent().recall(apply.id(), request.afterIndex())) {
             // A later leader's write is for that leader to reveal.

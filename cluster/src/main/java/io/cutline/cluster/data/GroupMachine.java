@@ -3,13 +3,11 @@ package io.cutline.cluster.data;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -66,7 +64,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         List<WriteResult> results = new ArrayList<>();
         for (Entry.ShardWrites part : entry.shards()) {
             Shard shard = files.shard(part.shard());
-            if (position.index() > shard.appliedLogIndex() && !isSkipped(entry)) {
+            if (position.index() > shard.appliedLogIndex()) {
                 results.addAll(shard.apply(stamp, mapping, part.writes()));
             } else {
                 // This is a replay, and the shard's commit holds the writes, but not what became of each.
@@ -79,11 +77,6 @@ final class GroupMachine implements Machine, AutoCloseable {
         Outcome outcome = new Outcome(position, timeline.committed(files.seqNos()), results);
         recent.add(entry.id(), outcome);
         return outcome;
-    }
-
-    private static boolean isSkipped(Entry entry) {
-        return PlantedBug.SKIP_LOG_ON_START.isPlanted()
-                && entry.timeMillis() < ManagementFactory.getRuntimeMXBean().getStartTime();
     }
 
     /** A note that covers all that a read which has just ended can have seen. It waits for an entry that is half applied. */

@@ -1,6 +1,5 @@
 package io.cutline.cluster.raft;
 
-import io.cutline.core.PlantedBug;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -92,9 +91,13 @@ final class Gate {
     /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
     synchronized void reset() {
         doubt();
-        if (log.voters().all().equals(List.of(self)) || PlantedBug.TRUST_ANY_DISK.isPlanted()) {
+        if (isLoneVoter()) {
             standing = new Trusted();
         }
+    }
+
+    private boolean isLoneVoter() {
+        return log.voters().all().equals(List.of(self));
     }
 
     /** Whether this copy may vote, stand and answer. */

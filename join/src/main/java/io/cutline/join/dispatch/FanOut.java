@@ -3,7 +3,6 @@ package io.cutline.join.dispatch;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.join.operator.Memory;
@@ -297,9 +296,6 @@ public final class FanOut implements AutoCloseable {
         }
         if (error instanceof NoReply) {
             peer.failed();
-            if (PlantedBug.NO_FAILOVER.isPlanted()) {
-                throw error;
-            }
         }
         var setback = new Part.Setback(
                 now() - silentNanos, now(), error.code(), error.getMessage(), passing, silentNanos > 0);

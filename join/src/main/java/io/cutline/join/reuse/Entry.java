@@ -3,7 +3,6 @@ package io.cutline.join.reuse;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import io.cutline.join.operator.Memory;
@@ -130,7 +129,7 @@ final class Entry {
         long run = repeat.last().cost();
         long most = owner.settings.eager() ? Long.MAX_VALUE : (CREDIT_IN_RUNS + 1) * run + credit;
         try (Work work = new Work(owner, repeat.query(), old.numbers(), most, wanted)) {
-            if (!same && !PlantedBug.REUSE_UNPATCHED.isPlanted()) {
+            if (!same) {
                 old.answer().advance(work);
             }
             kept = new Kept(old.answer(), old.memory(), repeat.query().cut().id(), numbers);

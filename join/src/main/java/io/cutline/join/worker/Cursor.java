@@ -1,6 +1,5 @@
 package io.cutline.join.worker;
 
-import io.cutline.core.PlantedBug;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
@@ -29,11 +28,6 @@ public record Cursor(int shard, long cutSeqNo, int batch, long afterSeqNo) {
 
     public static Cursor start(int shard, long cutSeqNo) {
         return new Cursor(shard, cutSeqNo, 0, -1);
-    }
-
-    /** The number to which a copy that is ahead of the cut goes back. */
-    public long rewindTo() {
-        return PlantedBug.REWIND_TOO_FAR.isPlanted() ? Math.max(-1, cutSeqNo - 1) : cutSeqNo;
     }
 
     Cursor after(long seqNo) {

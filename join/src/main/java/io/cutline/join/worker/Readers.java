@@ -70,7 +70,7 @@ final class Readers implements AutoCloseable {
             waits++;
             LockSupport.parkNanos(WAIT.toNanos());
         }
-        switch (shard.openReader(cursor.rewindTo())) {
+        switch (shard.openReader(cursor.cutSeqNo())) {
             case Shard.Opened.Ready(var reader) -> {
                 opened.add(new Position(cursor, reader, shard.count()));
                 witnesses.computeIfAbsent(reader.group(), _ -> new Witness(cursor.shard(), shard));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.PlantedBug;
 import io.cutline.join.worker.ScanReply;
 import io.cutline.simulation.Seeds;
 import io.cutline.simulation.SimNode;
@@ -50,8 +49,9 @@ class FanOutTest {
 
     @Test
     void aRewindThatIsOffByOneIsCaught() {
-        assertThatThrownBy(() -> PlantedBug.REWIND_TOO_FAR.during(() -> scanThroughFaults(0)))
-                .hasMessageContaining("rows of seed 0");
+        SimulatedScans scans = new SimulatedScans(0);
+        scans.rewindsTooFar = true;
+        assertThatThrownBy(() -> scanThroughFaults(scans, 0)).hasMessageContaining("rows of seed 0");
     }
 
     private static void scanThroughFaults(long seed) {

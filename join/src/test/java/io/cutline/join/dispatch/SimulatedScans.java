@@ -65,6 +65,8 @@ final class SimulatedScans {
     final Map<String, Integer> coldRequests = new HashMap<>();
     /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
     double fickleness;
+    /** A planted bug: workers leave out the last write of the cut. */
+    boolean rewindsTooFar;
 
     Duration serviceTime = Duration.ofMillis(2);
     private final IndexInfo index;
@@ -191,7 +193,8 @@ final class SimulatedScans {
             }
             int next = cursor.batch() * ROWS_PER_BATCH + (int) cursor.afterSeqNo() + 1;
             while (next < BATCHES * ROWS_PER_BATCH && !fickle()) {
-                if (next % ROWS_PER_BATCH <= cursor.rewindTo()) {
+                if (next % ROWS_PER_BATCH
+                        <= (rewindsTooFar ? Math.max(-1, cursor.cutSeqNo() - 1) : cursor.cutSeqNo())) {
                     rows.add((long) cursor.shard() * BATCHES * ROWS_PER_BATCH + next);
                 }
                 next++;

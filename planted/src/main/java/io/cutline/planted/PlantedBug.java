@@ -1,0 +1,47 @@
+package io.cutline.planted;
+
+import io.cutline.cluster.data.ApplyResentWrites;
+import io.cutline.cluster.data.SkipLogOnStart;
+import io.cutline.cluster.raft.TrustAnyDisk;
+import io.cutline.cut.LatestDoesNotWait;
+import io.cutline.cut.NewestReaders;
+import io.cutline.cut.RareCuts;
+import io.cutline.cut.ShareHeldCut;
+import io.cutline.join.dispatch.NoFailover;
+import io.cutline.join.reuse.ReuseUnpatched;
+import io.cutline.join.worker.RewindTooFar;
+import io.cutline.server.rest.WriteAsksEveryGroup;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The bugs that can be planted in a node. Each is a class of {@link StandIn}s, in the package of the code that it breaks. */
+public enum PlantedBug {
+    NEWEST_READERS(NewestReaders.class),
+    REWIND_TOO_FAR(RewindTooFar.class),
+    TRUST_ANY_DISK(TrustAnyDisk.class),
+    APPLY_RESENT_WRITES(ApplyResentWrites.class),
+    LATEST_DOES_NOT_WAIT(LatestDoesNotWait.class),
+    SHARE_HELD_CUT(ShareHeldCut.class),
+    RARE_CUTS(RareCuts.class),
+    SKIP_LOG_ON_START(SkipLogOnStart.class),
+    REUSE_UNPATCHED(ReuseUnpatched.class),
+    NO_FAILOVER(NoFailover.class),
+    WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);
+
+    final Class<?> standIns;
+
+    PlantedBug(Class<?> standIns) {
+        this.standIns = standIns;
+    }
+
+    /** By a name such as {@code rare-cuts}. */
+    public static PlantedBug named(String name) {
+        return valueOf(name.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
+
+    /** The value of {@code CUTLINE_JAVA_OPTS} that plants it. */
+    public String javaOption() {
+        return "-javaagent:" + Path.of(System.getProperty("cutline.home"), "planted/target/cutline-planted.jar") + "="
+                + name();
+    }
+}

@@ -1,0 +1,20 @@
+package io.cutline.server.rest;
+
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.planted.StandIn;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A write is acknowledged only once every group of its index has been heard from. */
+public final class WriteAsksEveryGroup {
+    private WriteAsksEveryGroup() {}
+
+    @StandIn(in = {BulkEndpoint.class, DocumentEndpoints.class})
+    static CompletableFuture<List<WriteResult>> write(Documents documents, IndexInfo index, List<Write> writes) {
+        CompletableFuture<List<WriteResult>> written = documents.write(index, writes);
+        return documents.count(index).thenCompose(_ -> written);
+    }
+}
