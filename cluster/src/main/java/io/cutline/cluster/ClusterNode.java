@@ -15,6 +15,8 @@ import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.CopyCalls;
 import io.cutline.cluster.recovery.Keeper;
+import io.cutline.cluster.relay.Detours;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
@@ -45,6 +47,7 @@ public final class ClusterNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts;
 
     private final NettyTransport transport;
+    private final Detours detours;
     private final LuceneShardStore shardStore;
     private final Discovery discovery;
     private final MetadataClient catalog;
@@ -62,17 +65,23 @@ public final class ClusterNode implements AutoCloseable {
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(System::nanoTime));
-        RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), RaftSettings.DEFAULT));
+        Scheduler pings = own(new ThreadScheduler("pings"));
+        PeerHealth health = new PeerHealth(transport, pings);
+        detours = new Detours(transport, pings, health, () -> catalog().state());
+        RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
         catalog = new MetadataClient(
-                self, transport, scheduler, () -> discovery.roster().map(Roster::group));
-        metadata = new MetadataService(transport, raft, scheduler, config.rebuildAfter(), new SecureRandom());
-        data = own(new DataService(transport, catalog, raft, shardStore, config.data(), InstantSource.system()));
-        documents = new Documents(transport, own(new ThreadScheduler("documents")), catalog);
+                self,
+                detours.withoutPings(),
+                scheduler,
+                () -> discovery.roster().map(Roster::group));
+        metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
+        data = own(new DataService(detours, catalog, raft, shardStore, config.data(), InstantSource.system()));
+        documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);
         keeper = own(new Keeper(
-                transport, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
+                transport, health, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
         admin = own(new ClusterAdmin(
                 catalog, discovery::roster, new CopyCalls(transport), new Census(transport, scheduler), documents));
         meters.gauge("cutline.metadata.version", catalog, client ->
@@ -128,6 +137,11 @@ public final class ClusterNode implements AutoCloseable {
 
     public NettyTransport transport() {
         return transport;
+    }
+
+    /** The transport for calls that must reach one particular node, even if the link to it is broken. */
+    public Detours detours() {
+        return detours;
     }
 
     public Catalog catalog() {

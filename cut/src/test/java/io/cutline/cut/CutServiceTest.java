@@ -83,7 +83,7 @@ class CutServiceTest {
 
     @Test
     void aNodeThatWasCutOffWaitsBrieflyForAFreshCut() {
-        world.sim.network().block("n0", "n1");
+        world.sim.network().isolate("n1", world.nodes);
         world.sim.run(Duration.ofSeconds(3));
         assertThat(acquire(world.wanted(false, "a"), Duration.ZERO).ageMillis()).isGreaterThan(3000);
         world.sim.run(Duration.ofSeconds(3));
@@ -96,7 +96,7 @@ class CutServiceTest {
 
     @Test
     void aCutThatPassesMaxStalenessWhileTheQueryWaitsIsNotServed() {
-        world.sim.network().block("n0", "n1");
+        world.sim.network().isolate("n1", world.nodes);
         world.sim.run(Duration.ofSeconds(5));
         var wanted = new Cuts.Wanted(world.wanted(false, "a").indices(), 0, false, Duration.ofSeconds(6));
         assertThatThrownBy(() -> acquire(wanted, Duration.ofSeconds(15))).hasMessageContaining("cutline.max_staleness");
@@ -177,7 +177,7 @@ class CutServiceTest {
 
     @ParameterizedTest
     @CsvSource({"n4,30", "n4,200", "n4,600", "n0,30", "n0,200", "n0,600"})
-    void aSlowLeaderOrAssemblerLengthensTheHoldAndCutsGoOn(String node, int delayMillis) {
+    void cutsGoOnWhileALeaderOrTheAssemblerIsSlow(String node, int delayMillis) {
         world.keepWriting();
         world.sim.network().slowDown(node, Duration.ofMillis(delayMillis));
         long oldest = 0;

@@ -5,6 +5,8 @@ import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.relay.Detours;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
@@ -69,6 +71,12 @@ final class CutWorld {
     final List<Group> groups = new ArrayList<>();
     final ModelLog<byte[]> metadata;
     ClusterState state;
+
+    /** How often a follower has replaced a leader that lagged. */
+    int takeovers;
+
+    /** The true time from sending to acknowledgement, of the slowest write since a story last cleared it. */
+    long slowestWriteNanos;
 
     /** By node, a state that it shows in place of the true one. */
     final Map<String, ClusterState> laggingStates = new HashMap<>();
@@ -141,11 +149,16 @@ final class CutWorld {
                             notes));
         }
         replicas.put(name, local);
+        ModelLog<byte[]>.Copy metadataCopy = metadata.open(node, _ -> {});
+        PeerHealth health = new PeerHealth(node, node);
+        List<ModelLog<?>> own =
+                logs().stream().filter(log -> log.members().contains(name)).toList();
+        node.repeat(Duration.ofMillis(200), () -> own.forEach(log -> replaceLeaderIfItLags(name, health, log)));
         CutService service = new CutService(
-                node,
+                new Detours(node, node, health, catalog(name)::state),
                 node,
                 catalog(name),
-                bulletin(metadata.open(node, _ -> {})),
+                bulletin(metadataCopy),
                 timelines(local),
                 (index, epoch, shard) ->
                         shards.getOrDefault(name, (_, _, _) -> Optional.empty()).shard(index, epoch, shard),
@@ -153,6 +166,25 @@ final class CutWorld {
                 tree);
         services.put(name, service);
         service.start();
+    }
+
+    /** What a real follower does. A leader that is dead or cut off is left to an election, which is for the story to call. */
+    private void replaceLeaderIfItLags(String follower, PeerHealth health, ModelLog<?> log) {
+        log.members().forEach(health::watch);
+        log.leader()
+                .filter(leader -> !leader.equals(follower))
+                .ifPresent(leader -> health.alliesAgainst(leader, log.members()).stream()
+                        .filter(ally -> isHeard(leader, follower) && isHeard(ally, follower) && isHeard(follower, ally))
+                        .findFirst()
+                        .ifPresent(ally -> {
+                            takeovers++;
+                            log.elect(follower, ally);
+                            log.tellTerm(follower, leader);
+                        }));
+    }
+
+    private boolean isHeard(String from, String to) {
+        return !node(from).hasCrashed() && !sim.network().isBlocked(from, to);
     }
 
     private Timelines timelines(Map<UUID, Replica> local) {
@@ -238,9 +270,13 @@ final class CutWorld {
                                     .append(term, write)
                                     .thenCompose(place -> replica.timeline()
                                             .reveal(replica.notes().get(place)))
-                                    .thenRun(() ->
-                                            write.revealedNanos = Math.min(write.revealedNanos, sim.nowNanos()))));
+                                    .thenRun(() -> acknowledge(write))));
         }
+    }
+
+    private void acknowledge(Write write) {
+        write.revealedNanos = Math.min(write.revealedNanos, sim.nowNanos());
+        slowestWriteNanos = Math.max(slowestWriteNanos, write.revealedNanos - write.sentNanos);
     }
 
     void every(Duration meanGap, Runnable task) {

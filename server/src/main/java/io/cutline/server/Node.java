@@ -74,7 +74,7 @@ public final class Node implements AutoCloseable {
         this.config = config;
         cluster = ClusterNode.start(config, meters);
         cuts = new CutService(
-                cluster.transport(),
+                cluster.detours(),
                 cutThread,
                 cluster.catalog(),
                 cluster.bulletin(),

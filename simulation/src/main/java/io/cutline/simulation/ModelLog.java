@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,7 @@ public final class ModelLog<T> {
     private final Map<String, Long> seenTerms = new HashMap<>();
     private final Map<String, Copy> copies = new HashMap<>();
     private long term;
+    private Optional<String> leader = Optional.empty();
 
     public ModelLog(Simulation sim, List<String> members) {
         this.sim = sim;
@@ -33,6 +35,11 @@ public final class ModelLog<T> {
 
     public List<String> members() {
         return members;
+    }
+
+    /** The winner of the last election. */
+    public Optional<String> leader() {
+        return leader;
     }
 
     public List<T> committed() {
@@ -55,6 +62,7 @@ public final class ModelLog<T> {
     /** The third member hears nothing of this election. */
     public void elect(String candidate, String voter) {
         long won = ++term;
+        leader = Optional.of(candidate);
         seenTerms.put(candidate, won);
         seenTerms.put(voter, won);
         Copy copy = copies.get(candidate);
@@ -63,6 +71,12 @@ public final class ModelLog<T> {
             copy.applyThrough(inherited);
             copy.ledTerm = Math.max(copy.ledTerm, won);
         });
+    }
+
+    /** One member sends another the term that it has seen, as with a heartbeat. */
+    public void tellTerm(String from, String to) {
+        long seen = seenTerms.getOrDefault(from, 0L);
+        sim.network().send(from, to, () -> seenTerms.merge(to, seen, Math::max));
     }
 
     public final class Copy {

@@ -15,6 +15,7 @@ public final class SimNetwork {
     private final Simulation simulation;
     private final Set<Link> blocked = new HashSet<>();
     private final Map<String, Duration> slowNodes = new HashMap<>();
+    private final Map<Link, Duration> slowLinks = new HashMap<>();
     private double lossChance;
     private double spikeChance;
     private Duration meanSpike = Duration.ZERO;
@@ -38,9 +39,18 @@ public final class SimNetwork {
         slowNodes.put(node, delay);
     }
 
+    /** Adds a delay to what {@code from} sends to {@code to}. */
+    public void slowDown(String from, String to, Duration delay) {
+        slowLinks.put(new Link(from, to), delay);
+    }
+
     /** Drops what {@code from} sends to {@code to}, and leaves the other direction alone. */
     public void block(String from, String to) {
         blocked.add(new Link(from, to));
+    }
+
+    public boolean isBlocked(String from, String to) {
+        return blocked.contains(new Link(from, to));
     }
 
     public void isolate(String node, Collection<String> others) {
@@ -54,6 +64,7 @@ public final class SimNetwork {
     public void heal() {
         blocked.clear();
         slowNodes.clear();
+        slowLinks.clear();
         lossChance = 0;
         spikeChance = 0;
     }
@@ -63,10 +74,13 @@ public final class SimNetwork {
         RandomGenerator random = simulation.random();
         if (from.equals(to)) {
             simulation.afterNanos(random.nextLong(50_000), arrival);
-        } else if (!blocked.contains(new Link(from, to)) && random.nextDouble() >= lossChance) {
+        } else if (!isBlocked(from, to) && random.nextDouble() >= lossChance) {
             long spike =
                     random.nextDouble() < spikeChance ? (long) (random.nextExponential() * meanSpike.toNanos()) : 0;
-            long slowness = slowNodes.getOrDefault(from, Duration.ZERO).toNanos();
+            long slowness = slowNodes
+                    .getOrDefault(from, Duration.ZERO)
+                    .plus(slowLinks.getOrDefault(new Link(from, to), Duration.ZERO))
+                    .toNanos();
             simulation.afterNanos(random.nextLong(100_000, 700_000) + spike + slowness, arrival);
         }
     }

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
@@ -32,12 +33,13 @@ public final class Documents {
 
     private final LeaderCall.Context context;
 
-    public Documents(Transport transport, Scheduler scheduler, Catalog catalog) {
-        this(transport, scheduler, catalog, Tree.DEFAULT);
+    public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
+        this(transport, scheduler, health, catalog, Tree.DEFAULT);
     }
 
-    Documents(Transport transport, Scheduler scheduler, Catalog catalog, Tree tree) {
-        Relays relays = new Relays(transport, scheduler, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
+    Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
+        Relays relays =
+                new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(relays, scheduler, catalog, new Leaders(relays, scheduler));
     }
 

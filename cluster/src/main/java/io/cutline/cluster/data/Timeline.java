@@ -18,6 +18,16 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class Timeline {
     private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
+
+    /**
+     * The most that a wide bracket can cost a write, unless the group's own round trips are long too. It covers any delay
+     * that is too short to get the assembler replaced.
+     */
+    private static final long HOLD_CAP_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** Where all links are slow, each level of relays widens a bracket by a round trip. */
+    private static final int ROUND_TRIPS_ABOVE_CAP = 5;
+
     private static final long MAX_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
     private static final long KEEP_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long NEVER = Long.MAX_VALUE;
@@ -46,6 +56,7 @@ public final class Timeline {
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
     private long holdNanos = MIN_HOLD_NANOS;
+    private long quorumRoundTripNanos;
     private long ledTerm = -1;
     private long ledSinceNanos;
 
@@ -103,12 +114,30 @@ public final class Timeline {
      */
     public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
         RaftCopy.Status status = raft.status();
-        Optional<Vouched> vouched =
-                status.role() == RaftCopy.Role.LEADER ? lookBack(status.term(), early, late) : Optional.empty();
-        if (vouched.isEmpty()) {
-            return CompletableFuture.completedFuture(vouched);
+        if (status.role() != RaftCopy.Role.LEADER) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        return raft.confirmLeadership(status.term()).thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
+        Optional<Vouched> vouched = lookBack(status.term(), early, late);
+        // Asked even after a refusal, since the time that it takes sets the cap on the hold.
+        CompletableFuture<Boolean> confirmed = timed(raft, status.term());
+        return vouched.isEmpty()
+                ? CompletableFuture.completedFuture(vouched)
+                : confirmed.thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
+    }
+
+    private CompletableFuture<Boolean> timed(LeaderLog raft, long term) {
+        long askedNanos = scheduler.nanoTime();
+        return raft.confirmLeadership(term).whenComplete((_, _) -> tookForQuorum(scheduler.nanoTime() - askedNanos));
+    }
+
+    /** Forgets a long round trip slowly, so that the cap does not follow the jitter. */
+    private synchronized void tookForQuorum(long nanos) {
+        quorumRoundTripNanos = Math.max(nanos, quorumRoundTripNanos * 7 / 8);
+    }
+
+    private void setHold(long nanos) {
+        long cap = Math.min(HOLD_CAP_NANOS + ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, MAX_HOLD_NANOS);
+        holdNanos = Math.clamp(nanos, MIN_HOLD_NANOS, cap);
     }
 
     private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
@@ -122,12 +151,12 @@ public final class Timeline {
         }
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
-                holdNanos = Math.clamp(2 * (late - early), Math.max(MIN_HOLD_NANOS, holdNanos * 3 / 4), holdNanos);
+                setHold(Math.clamp(2 * (late - early), holdNanos * 3 / 4, holdNanos));
                 return Optional.of(new Vouched(note.seqNos, newest().seqNos));
             }
             if (note.revealedNanos <= late) {
                 // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.
-                holdNanos = Math.clamp(2 * (late - early), holdNanos, Math.min(2 * holdNanos, MAX_HOLD_NANOS));
+                setHold(Math.clamp(2 * (late - early), holdNanos, 2 * holdNanos));
                 return Optional.empty();
             }
         }

@@ -3,6 +3,7 @@ package io.cutline.cluster.raft;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ final class Inbox {
     private final Executor serial;
     private final Supplier<RatisRun> run;
     private final AtomicInteger unfinished = new AtomicInteger();
+    private long appendedNanos = System.nanoTime();
 
     Inbox(Wiring wiring, Executor serial, Supplier<RatisRun> run) {
         this.wiring = wiring;
@@ -40,10 +42,16 @@ final class Inbox {
                 return new Calls.AppendReply.Refused(refusal.get());
             }
             requireFollower(append.term());
+            appendedNanos = System.nanoTime();
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             return new Calls.AppendReply.Answered(
                     synced(run.get().server().appendEntriesAsync(request)).toByteArray());
         });
+    }
+
+    /** Only for a task that runs in turn with the messages. */
+    boolean hasHeardLeaderWithin(Duration time) {
+        return System.nanoTime() - appendedNanos < time.toNanos();
     }
 
     /** When a sync fails, Ratis fails the last entry of the batch and leaves the others waiting for ever. */

@@ -42,6 +42,7 @@ final class RatisCopy implements RaftCopy, LogView {
     private final Membership membership;
     private final RollCall rollCall;
     private final LeaderWatch leaderWatch;
+    private final Takeover takeover;
     private final SnapshotReceiver receiver;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile RatisRun run;
@@ -84,6 +85,7 @@ final class RatisCopy implements RaftCopy, LogView {
         membership = new Membership(wiring, proposals, this::running);
         rollCall = new RollCall(group, transport, host.scheduler(), this, gate, admissions);
         leaderWatch = new LeaderWatch(transport.self(), host.settings());
+        takeover = new Takeover(wiring, host.health(), inbox, this::running);
         receiver = new SnapshotReceiver(log.incoming());
     }
 
@@ -275,6 +277,7 @@ final class RatisCopy implements RaftCopy, LogView {
             restart(() -> {});
         }
         leaderWatch.check(run);
+        takeover.check();
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
             run.truncate();
         }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -23,11 +24,13 @@ public final class RatisHost implements RaftHost {
     private final Transport transport;
     private final Scheduler scheduler;
     private final RaftSettings settings;
+    private final PeerHealth health;
     private final TermChecks termChecks;
     private final Throttle throttle = new Throttle();
     private final Map<UUID, RatisCopy> copies = new ConcurrentHashMap<>();
 
-    public RatisHost(Transport transport, Scheduler scheduler, RaftSettings settings) {
+    public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
+        this.health = health;
         this.transport = transport;
         this.scheduler = scheduler;
         this.settings = settings;
@@ -90,6 +93,10 @@ public final class RatisHost implements RaftHost {
 
     RaftSettings settings() {
         return settings;
+    }
+
+    PeerHealth health() {
+        return health;
     }
 
     TermChecks termChecks() {

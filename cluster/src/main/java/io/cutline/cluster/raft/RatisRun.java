@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -210,6 +213,21 @@ final class RatisRun implements AutoCloseable {
                 0,
                 heir.map(RaftPeerId::valueOf).orElse(null),
                 timeoutMillis));
+    }
+
+    /** Starts an election with no pre-vote, by the message that a leader sends its heir. False if Ratis declines. */
+    boolean standInPlaceOf(String leader) throws IOException {
+        Machine.Position last = last();
+        return server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(RaftRpcRequestProto.newBuilder()
+                                .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                                .setReplyId(server.getId().toByteString())
+                                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+                        .setLeaderLastEntry(
+                                TermIndex.valueOf(last.term(), last.index()).toProto())
+                        .build())
+                .getServerReply()
+                .getSuccess();
     }
 
     @Override

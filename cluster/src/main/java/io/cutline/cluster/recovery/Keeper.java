@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -33,7 +34,8 @@ public final class Keeper implements AutoCloseable {
     private static final int REST_PER_WORK = 50;
 
     /** What the copies of one node share. */
-    record Context(String self, MetadataClient metadata, CopyCalls peers, Semaphore opening, Calm calm) {}
+    record Context(
+            String self, MetadataClient metadata, CopyCalls peers, PeerHealth health, Semaphore opening, Calm calm) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -56,10 +58,10 @@ public final class Keeper implements AutoCloseable {
     private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
     private boolean closed;
 
-    public Keeper(Transport transport, MetadataClient metadata, DataFolder folder, Duties duties) {
+    public Keeper(Transport transport, PeerHealth health, MetadataClient metadata, DataFolder folder, Duties duties) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.context = new Context(
-                transport.self(), metadata, new CopyCalls(transport), new Semaphore(parallelOpens), new Calm());
+                transport.self(), metadata, new CopyCalls(transport), health, new Semaphore(parallelOpens), new Calm());
         this.folder = folder;
         this.duties = duties;
         transport.serve(CopyCalls.NODE, (_, _) -> report());

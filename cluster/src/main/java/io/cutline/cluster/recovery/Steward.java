@@ -7,6 +7,7 @@ import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.CutlineException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -69,12 +70,13 @@ final class Steward {
         }
     }
 
-    /** Hands over to any member that is caught up, if this copy leads. */
+    /** Hands over to a member that is caught up, and prompt if any is, if this copy leads. */
     void stepDown(GroupInfo group) throws InterruptedException {
         RaftCopy.Status status = raft.status();
         try {
             if (status.role() == RaftCopy.Role.LEADER) {
                 for (String heir : caughtUp(group, group.target(), status.term(), report -> !report.stopping()).stream()
+                        .sorted(Comparator.comparing(node -> !context.health().isFitToLead(node, group.members())))
                         .limit(1)
                         .toList()) {
                     transfer(group, heir);
@@ -157,6 +159,7 @@ final class Steward {
     private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
         String preferred = group.target().getFirst();
         if (!context.metadata().state().isUp(preferred)
+                || !context.health().isFitToLead(preferred, group.members())
                 || caughtUp(group, List.of(preferred), term, CopyReport::wouldLead)
                         .isEmpty()) {
             postponeTransfer(STEADY_BEFORE_LEADING);

@@ -11,10 +11,8 @@ import io.cutline.core.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -32,8 +30,8 @@ public final class Relays {
 
     private static final Duration PATIENCE = Duration.ofMillis(1500);
 
-    /** Pings go round the neighbours. They also keep the paths warm, as some networks are slow to find a cold one. */
-    private static final Duration PING_EVERY = Duration.ofMillis(400);
+    /** Neighbours are always pinged. That also keeps the paths warm, as some networks are slow to find a cold one. */
+    private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
 
     /** {@code hops} is how many more relays it may pass: nodes with different lists could send it in circles. */
     record Parcel(String to, String rpc, byte[] request, long timeoutMillis, int hops) {}
@@ -54,18 +52,24 @@ public final class Relays {
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final PeerHealth health;
     private final Catalog catalog;
     private final Tree tree;
     private final Map<String, Rpc<?, ?>> rpcs = new HashMap<>();
     private final Trickle<Load, Receipt> carriage;
     private final Map<String, List<Waiting>> byHop = new HashMap<>();
-    private final Set<String> suspects = new HashSet<>();
     private long gridVersion = -1;
     private Grid grid;
-    private int pings;
 
     /** Every node must name the same {@code carried} calls. */
-    public Relays(Transport transport, Scheduler scheduler, Catalog catalog, Tree tree, List<Rpc<?, ?>> carried) {
+    public Relays(
+            Transport transport,
+            Scheduler scheduler,
+            PeerHealth health,
+            Catalog catalog,
+            Tree tree,
+            List<Rpc<?, ?>> carried) {
+        this.health = health;
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
@@ -73,7 +77,7 @@ public final class Relays {
         carried.forEach(rpc -> rpcs.put(rpc.name(), rpc));
         carriage = new Trickle<>(
                 transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
-        scheduler.repeat(PING_EVERY, this::pingNext);
+        scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).forEach(health::watch));
     }
 
     /** As {@link Transport#call}, but a relayed call cannot be cancelled, and any failure of it is a {@link NoReply}. */
@@ -124,10 +128,8 @@ public final class Relays {
                         PATIENCE,
                         receipt -> calls.get(receipt.place()).fate().complete(receipt.fate()))
                 .whenComplete((_, failure) -> {
-                    if (failure == null) {
-                        suspects.remove(hop);
-                    } else {
-                        suspects.add(hop);
+                    if (failure != null) {
+                        health.failed(hop);
                     }
                     Lost lost = new Lost("node " + hop + " failed to relay");
                     calls.forEach(call -> call.fate().complete(lost));
@@ -141,18 +143,11 @@ public final class Relays {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private void pingNext() {
-        List<String> neighbours = grid().diameter() == 1 ? List.of() : grid.neighbours(transport.self());
-        if (!neighbours.isEmpty()) {
-            dispatch(neighbours.get(Math.floorMod(pings++, neighbours.size())), List.of());
-        }
-    }
-
     private String nextHop(String destination) {
         return grid().nextHop(
                         transport.self(),
                         destination,
-                        hop -> !suspects.contains(hop) && catalog.state().isUp(hop));
+                        hop -> !health.hasFailed(hop) && catalog.state().isUp(hop));
     }
 
     private Grid grid() {

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -54,7 +55,8 @@ class DataServiceTest {
         try (NettyTransport transport =
                         new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
                 ThreadScheduler scheduler = new ThreadScheduler("raft");
-                RatisHost raft = new RatisHost(transport, scheduler, RaftSettings.DEFAULT);
+                RatisHost raft = new RatisHost(
+                        transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
                 LuceneShardStore store = new LuceneShardStore(System::nanoTime);
                 DataService data = new DataService(transport, catalog, raft, store, folder, InstantSource.system());
                 GroupCopy _ = data.open(INDEX, GROUP, folder.resolve("copy"), _ -> {})) {

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
@@ -66,6 +67,7 @@ class RelayedBulkTest {
                     new Documents(
                             node,
                             node,
+                            new PeerHealth(node, node),
                             catalog,
                             new Tree(Integer.getInteger("cutline.fanOut", Tree.DEFAULT.fanOut()))));
             node.serve(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -108,7 +109,7 @@ class ResendSimulationTest {
         }
 
         private Documents documentsOn(SimNode node) {
-            return new Documents(node, node, new FixedCatalog(state), new Tree(2));
+            return new Documents(node, node, new PeerHealth(node, node), new FixedCatalog(state), new Tree(2));
         }
 
         Collection<WriteResult> run() {

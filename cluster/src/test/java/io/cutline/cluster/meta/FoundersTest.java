@@ -7,6 +7,7 @@ import io.cutline.cluster.admin.Census;
 import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
@@ -77,7 +78,7 @@ class FoundersTest {
                     Optional::empty,
                     new CopyCalls(leader),
                     new Census(leader, scheduler),
-                    new Documents(leader, scheduler, client))) {
+                    new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client))) {
                 client.start(_ -> true);
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.leader().isPresent());

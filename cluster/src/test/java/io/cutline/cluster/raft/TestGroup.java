@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
@@ -45,6 +47,7 @@ final class TestGroup implements AutoCloseable {
     private final List<String> founders;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Map<String, Duration> delays = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
 
@@ -54,6 +57,7 @@ final class TestGroup implements AutoCloseable {
     final class Node implements Transport {
         final NettyTransport network;
         final ThreadScheduler scheduler;
+        final PeerHealth health;
         final RatisHost host;
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
@@ -63,7 +67,8 @@ final class TestGroup implements AutoCloseable {
         Node(String name) throws IOException {
             network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             scheduler = new ThreadScheduler(name);
-            host = new RatisHost(this, scheduler, SETTINGS);
+            health = new PeerHealth(this, scheduler);
+            host = new RatisHost(this, scheduler, health, SETTINGS);
         }
 
         @Override
@@ -83,13 +88,15 @@ final class TestGroup implements AutoCloseable {
             }
             CompletableFuture<R> reply = new CompletableFuture<>();
             if (!cutLinks.contains(List.of(self(), node))) {
-                network.call(node, rpc, request, timeout).whenComplete((value, failure) -> {
-                    if (failure != null) {
-                        reply.completeExceptionally(failure);
-                    } else if (!cutLinks.contains(List.of(node, self()))) {
-                        reply.complete(value);
-                    }
-                });
+                late(self(), CompletableFuture.completedFuture(request))
+                        .thenCompose(_ -> late(node, network.call(node, rpc, request, timeout)))
+                        .whenComplete((value, failure) -> {
+                            if (failure != null) {
+                                reply.completeExceptionally(CutlineException.of(failure));
+                            } else if (!cutLinks.contains(List.of(node, self()))) {
+                                reply.complete(value);
+                            }
+                        });
             }
             return reply.orTimeout(Math.min(timeout.toMillis(), 10_000), TimeUnit.MILLISECONDS);
         }
@@ -190,8 +197,22 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
+    /** Delays all that one node sends. */
+    void slowDown(String name, Duration delay) {
+        delays.put(name, delay);
+    }
+
+    private <T> CompletableFuture<T> late(String sender, CompletableFuture<T> message) {
+        Duration delay = delays.get(sender);
+        return delay == null
+                ? message
+                : message.thenApplyAsync(
+                        value -> value, CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
+    }
+
     void heal() {
         cutLinks.clear();
+        delays.clear();
     }
 
     void wipe(String name) throws IOException {

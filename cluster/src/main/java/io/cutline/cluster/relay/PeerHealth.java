@@ -1,0 +1,207 @@
+package io.cutline.cluster.relay;
+
+import io.cutline.cluster.relay.RoundTrips.Spread;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * How promptly this node's peers answer pings. Thread-safe.
+ *
+ * <p>Slow, lossy, stuttering and silent peers are judged alike, and never by a fixed limit: a peer lags if it takes
+ * several times as long as another does. That other peer is then asked for a second opinion, as in SWIM's indirect
+ * probe. If it reaches the laggard promptly the link is at fault, and {@link Detours} goes round it. If not, the
+ * laggard is at fault, and loses what it leads. Only speed depends on these verdicts, never an answer.
+ */
+public final class PeerHealth {
+    private static final Duration TICK = Duration.ofMillis(200);
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    /** Peers take turns, so pings cost no more in a large cluster or an overloaded one. */
+    private static final int ROUTINE_PINGS_PER_TICK = 5;
+
+    private static final int URGENT_PINGS_PER_TICK = 10;
+
+    private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A node may lag only because it leads, and look well as soon as it does not. */
+    private static final long PROBATION_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** The nodes on which the caller wants a second opinion. */
+    record Ping(List<String> about) {}
+
+    record Pong(Map<String, Spread> opinions) {}
+
+    private static final Rpc<Ping, Pong> PING = Rpc.of("peer.ping", Rpc.Lane.CONTROL, Ping.class, Pong.class);
+
+    private static final class Peer {
+        final String name;
+        final RoundTrips trips = new RoundTrips();
+        /** By the node in question, when this peer's opinion of it was last wanted. */
+        final Map<String, Long> questions = new TreeMap<>();
+
+        Map<String, Spread> opinions = Map.of();
+        long watchedNanos;
+        long pingedInTick;
+
+        Peer(String name) {
+            this.name = name;
+        }
+    }
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Map<String, Peer> peers = new TreeMap<>();
+    private final Map<String, Long> blamedNanos = new TreeMap<>();
+    private long ticks;
+
+    public PeerHealth(Transport transport, Scheduler scheduler) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
+        scheduler.repeat(TICK, this::tick);
+    }
+
+    /** Has the node pinged for the next several seconds. */
+    public synchronized void watch(String node) {
+        if (!node.equals(transport.self())) {
+            peers.computeIfAbsent(node, Peer::new).watchedNanos = scheduler.nanoTime();
+        }
+    }
+
+    /**
+     * The other followers that also find their leader lagging, if with this node they are a majority of the voters.
+     * Otherwise none. Ask several times a second, as opinions come with later pings.
+     */
+    public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
+        voters.forEach(this::watch);
+        List<String> allies = others(voters, leader)
+                .filter(fellow -> spread(leader).lagsBehind(spread(fellow)))
+                .filter(fellow -> opinion(fellow, leader).lagsBehind(spread(fellow)))
+                .toList();
+        if (allies.isEmpty() || 2 * (allies.size() + 1) <= voters.size()) {
+            return List.of();
+        }
+        return allies;
+    }
+
+    /** For a follower that takes the lead from this node. */
+    public synchronized void blame(String leader) {
+        blamedNanos.put(leader, scheduler.nanoTime());
+    }
+
+    /** Whether a leader may hand over to this voter, without the others taking the lead from it again. */
+    public synchronized boolean isFitToLead(String heir, Collection<String> voters) {
+        return !blamedNanos.containsKey(heir)
+                && others(voters, heir).allMatch(fellow -> spread(heir).keepsUpWith(spread(fellow)));
+    }
+
+    /** The watched peers that lag behind the fastest. */
+    synchronized List<String> laggards() {
+        Spread best = peers.keySet().stream()
+                .map(this::spread)
+                .min(Comparator.comparingLong(Spread::highNanos))
+                .orElse(Spread.UNKNOWN);
+        return peers.keySet().stream()
+                .filter(node -> spread(node).lagsBehind(best))
+                .toList();
+    }
+
+    /** Whether the way to a node through another is much faster than the direct one. Ask several times a second. */
+    synchronized boolean isFasterThrough(String via, String node) {
+        watch(via);
+        return spread(node).lagsBehind(spread(via).plus(opinion(via, node)));
+    }
+
+    /** Notes that a call failed, which counts as a ping that did. */
+    synchronized void failed(String node) {
+        watch(node);
+        peer(node).ifPresent(peer -> peer.trips.sent(scheduler.nanoTime()).failed());
+    }
+
+    synchronized boolean hasFailed(String node) {
+        return peer(node).filter(peer -> peer.trips.hasFailed()).isPresent();
+    }
+
+    private Stream<String> others(Collection<String> voters, String but) {
+        return voters.stream().filter(node -> !node.equals(but) && !node.equals(transport.self()));
+    }
+
+    private Optional<Peer> peer(String node) {
+        return Optional.ofNullable(peers.get(node));
+    }
+
+    private Spread spread(String node) {
+        return peer(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
+    }
+
+    private Spread opinion(String holder, String about) {
+        peer(holder).ifPresent(peer -> peer.questions.put(about, scheduler.nanoTime()));
+        return peer(holder).map(peer -> peer.opinions.get(about)).orElse(Spread.UNKNOWN);
+    }
+
+    private synchronized Pong answer(Ping ping) {
+        Map<String, Spread> opinions = new TreeMap<>();
+        for (String node : ping.about()) {
+            watch(node);
+            opinions.put(node, spread(node));
+        }
+        return new Pong(opinions);
+    }
+
+    private void tick() {
+        // Outside the lock, which the network's threads take.
+        takeTurns().forEach(Runnable::run);
+    }
+
+    private synchronized List<Runnable> takeTurns() {
+        long now = scheduler.nanoTime();
+        ticks++;
+        blamedNanos.values().removeIf(since -> now - since > PROBATION_NANOS);
+        peers.values().removeIf(peer -> now - peer.watchedNanos > WATCH_NANOS);
+        peers.values().forEach(peer -> peer.questions.values().removeIf(asked -> now - asked > OPINION_NANOS));
+        Predicate<Peer> urgent = peer -> !peer.questions.isEmpty() || peer.trips.isInDoubt(now);
+        return Stream.concat(
+                        longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
+                        longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
+                .map(peer -> preparePing(peer, now))
+                .toList();
+    }
+
+    private List<Peer> longestUnpinged(Predicate<Peer> among, int count) {
+        return peers.values().stream()
+                .filter(among)
+                .sorted(Comparator.comparingLong(peer -> peer.pingedInTick))
+                .limit(count)
+                .toList();
+    }
+
+    private Runnable preparePing(Peer peer, long now) {
+        peer.pingedInTick = ticks;
+        RoundTrips.Ping timed = peer.trips.sent(now);
+        Ping ping = new Ping(List.copyOf(peer.questions.keySet()));
+        return () -> transport
+                .call(peer.name, PING, ping, TIMEOUT)
+                .whenComplete((pong, _) -> ended(peer, timed, Optional.ofNullable(pong)));
+    }
+
+    private synchronized void ended(Peer peer, RoundTrips.Ping timed, Optional<Pong> pong) {
+        peer.opinions = pong.map(Pong::opinions).orElse(Map.of());
+        if (pong.isPresent()) {
+            timed.answered(scheduler.nanoTime());
+        } else {
+            timed.failed();
+        }
+    }
+}

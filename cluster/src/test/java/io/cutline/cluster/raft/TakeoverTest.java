@@ -1,0 +1,47 @@
+package io.cutline.cluster.raft;
+
+import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Leaders that are slow, but not slow enough for Raft to elect another. */
+class TakeoverTest {
+    private static final List<String> VOTERS = List.of("a", "b", "c");
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aFollowerTakesTheLeadFromOneThatLagsAndDoesNotTrustItAtOnceWhenItIsWell() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            group.slowDown("a", Duration.ofMillis(150));
+            eventually().until(() -> group.tryWrite(0) && !group.leader().self().equals("a"));
+            TestGroup.Node heir = group.leader();
+            group.heal();
+            throughout().until(() -> !heir.health.isFitToLead("a", VOTERS));
+            group.assertWhole();
+        }
+    }
+
+    @Test
+    void aFollowerThatAloneIsSlowLeavesTheLeaderBeAndIsNotHandedTheLead() throws IOException {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+            TestGroup.Node leader = group.leader("a");
+            group.assertWhole();
+            long term = leader.term();
+            group.slowDown("b", Duration.ofMillis(150));
+            eventually().until(() -> !leader.health.isFitToLead("b", VOTERS));
+            throughout().until(() -> leader.term() == term);
+            assertThat(leader.health.isFitToLead("c", VOTERS)).isTrue();
+        }
+    }
+}
