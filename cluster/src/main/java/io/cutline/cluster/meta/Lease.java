@@ -3,9 +3,8 @@ package io.cutline.cluster.meta;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,7 +21,7 @@ final class Lease {
 
     private final Scheduler scheduler;
     private volatile long untilNanos;
-    private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
+    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
 
     Lease(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -65,13 +64,13 @@ final class Lease {
         Scheduler.Timer timer = scheduler.schedule(RENEWAL_PATIENCE, () -> giveUp(waiter));
         waiter.whenComplete((_, _) -> {
             timer.cancel();
-            forget(waiter);
+            forgetDone();
         });
         return waiter;
     }
 
-    private synchronized void forget(CompletableFuture<Void> waiter) {
-        waiters.remove(waiter);
+    private synchronized void forgetDone() {
+        waiters.removeIf(CompletableFuture::isDone);
     }
 
     private static void giveUp(CompletableFuture<Void> waiter) {
