@@ -26,6 +26,6 @@ unsupported SELECT to_char(at, 'YYYY') FROM sales
 unsupported SELECT interval '1-2' year to month
 unsupported SELECT 'infinity'::timestamp
 SELECT at AT TIME ZONE 'UTC', at AT TIME ZONE 'UTC' AT TIME ZONE 'utc' FROM sales
-unsupported SELECT at AT TIME ZONE 'Europe/Berlin' FROM sales
+SELECT at AT TIME ZONE 'Europe/Berlin' FROM sales
 unsupported SELECT make_interval(days => qty) FROM sales WHERE id = 0
 SELECT id, at::timestamp(0), at::timestamp(2), at::timestamptz(1), '2000-01-01 00:00:00.5'::timestamp(0) FROM sales

@@ -7,6 +7,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.join.Execution;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Prepared;
@@ -138,6 +139,11 @@ public final class FakeSessions implements Sessions {
 
         @Override
         public void advanceTo(long leastCut) {}
+
+        @Override
+        public Zone timeZone() {
+            return Zone.UTC;
+        }
 
         @Override
         public Map<String, String> reportedSettings() {

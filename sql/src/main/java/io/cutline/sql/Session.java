@@ -1,6 +1,7 @@
 package io.cutline.sql;
 
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Zone;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ public interface Session extends AutoCloseable {
 
     /** The settings that PostgreSQL reports by ParameterStatus. The same object until one of them changes. */
     Map<String, String> reportedSettings();
+
+    /** The zone in which a {@code timestamptz} is read and written as text. */
+    Zone timeZone();
 
     Status status();
 

@@ -7,6 +7,8 @@ import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -60,6 +62,31 @@ class OutsideClientsTest {
                         "LINE 1: SELECT nme FROM parts\n               ^\nHINT:",
                         "maker,c\nm0,\"DE,\"\nm1,\"FR,\"\n",
                         "COMMIT\n");
+    }
+
+    @Test
+    void psqlIsAnsweredInItsTimeZoneOrRefused() throws IOException {
+        needs(Program.isInstalled("psql"), "psql");
+        assertThat(psqlWith("PGTZ", "Europe/Berlin").require())
+                .isEqualTo("2001-01-01 12:00:00+01|2024-01-01 01:00:00.25+01\n");
+        assertThat(psqlWith("PGOPTIONS", "-c timezone=Asia/Tokyo").require())
+                .isEqualTo("2001-01-01 12:00:00+09|2024-01-01 09:00:00.25+09\n");
+        assertThat(psqlWith("PGTZ", "Europe/Atlantis").output()).contains("FATAL", "not recognized");
+        assertThat(psqlWith("PGDATESTYLE", "German").output()).contains("FATAL", "DateStyle");
+        for (String options : List.of("-e", "-c IntervalStyle=iso_8601", "--extra-float-digits=0", "-c timezone")) {
+            assertThat(psqlWith("PGOPTIONS", options).output()).as(options).contains("FATAL", "supported");
+        }
+    }
+
+    private Program psqlWith(String variable, String value) throws IOException {
+        Map<String, String> changed = new HashMap<>(environment);
+        changed.put(variable, value);
+        return Program.run(
+                changed,
+                "psql",
+                "-XAt",
+                "-c",
+                "SELECT '2001-01-01 12:00'::timestamptz, min(added)::timestamptz FROM parts");
     }
 
     @Test

@@ -37,16 +37,26 @@ class RandomExpressionsTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void noValueTypeOrErrorDiffers(long seed, Twins twins) {
+        compare(seed, "UTC", twins);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void norInAnotherTimeZone(long seed, Twins twins) {
+        compare(seed, "America/St_Johns", twins);
+    }
+
+    private void compare(long seed, String zone, Twins twins) {
         Dice dice = new Dice(seed);
         List<Query> queries = Stream.generate(() -> new Query("SELECT " + expand("<call>", dice) + " AS v", false))
                 .limit(QUERIES)
                 .toList();
 
-        List<Comparison> results = twins.compare(queries).stream()
+        List<Comparison> results = twins.compare(queries, zone).stream()
                 .filter(result -> !needsNonFiniteNumeric(result))
                 .toList();
 
-        new Report("random expressions, seed " + seed, results)
+        new Report("random expressions in " + zone + ", seed " + seed, results)
                 .expect(Verdict.WRONG, 0)
                 .expect(Verdict.REFUSED, 0);
     }

@@ -1,5 +1,6 @@
 package io.cutline.acceptance.sql;
 
+import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
 import java.sql.Connection;
@@ -60,6 +61,10 @@ final class Twins implements AutoCloseable {
         return postgres;
     }
 
+    RestClient rest() {
+        return cluster.rest(0);
+    }
+
     /** A connection to the cluster that sees every loaded row. */
     Connection connect() throws SQLException {
         Connection connection = cluster.connect(0);
@@ -100,11 +105,15 @@ final class Twins implements AutoCloseable {
 
     /** Asks both systems each query, spreading the queries over the nodes. The result is in the queries' order. */
     List<Comparison> compare(List<Query> queries) {
+        return compare(queries, "UTC");
+    }
+
+    List<Comparison> compare(List<Query> queries, String zone) {
         Comparison[] results = new Comparison[queries.size()];
         AtomicInteger next = new AtomicInteger();
         inParallel(IntStream.range(0, CLIENTS).boxed().toList(), client -> {
-            try (Connection ours = inUtc(cluster.connect(client % NODES));
-                    Connection theirs = inUtc(postgres.connect())) {
+            try (Connection ours = inZone(zone, cluster.connect(client % NODES));
+                    Connection theirs = inZone(zone, postgres.connect())) {
                 awaitLoadedRows(ours);
                 sendKeys(ours, strain.keyTravel(client));
                 for (int i = next.getAndIncrement(); i < results.length; i = next.getAndIncrement()) {
@@ -141,9 +150,9 @@ final class Twins implements AutoCloseable {
         }
     }
 
-    private static Connection inUtc(Connection connection) throws SQLException {
+    private static Connection inZone(String zone, Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute("SET TimeZone = 'UTC'");
+            statement.execute("SET TimeZone = '" + zone + "'");
         }
         return connection;
     }

@@ -27,7 +27,7 @@ public enum Type {
     /** Microseconds since 1970. */
     @Tag(8)
     TIMESTAMP("timestamp without time zone", Storage.LONG),
-    /** Microseconds since 1970. The time zone is always UTC. */
+    /** An instant, in microseconds since 1970 began in UTC. */
     @Tag(9)
     TIMESTAMPTZ("timestamp with time zone", Storage.LONG),
     /** {@link Interval}. */

@@ -50,6 +50,13 @@ public final class ExprPrinter {
             case IS_NOT_NULL -> operand(call.arg(0), call) + " IS NOT NULL";
             case IN -> operand(call.arg(0), call) + " IN " + list(args.subList(1, args.size()));
             case CAST -> "CAST(" + text(call.arg(0)) + " AS " + call.type().sqlName() + ")";
+            case CAST_IN_ZONE ->
+                "CAST(" + text(call.arg(0)) + " AS " + call.type().sqlName() + " IN ZONE " + text(call.arg(1)) + ")";
+            case ADD, SUBTRACT ->
+                operand(call.arg(0), call)
+                        + (call.op() == Op.ADD ? " + " : " - ")
+                        + operand(call.arg(1), call)
+                        + (args.size() > 2 ? " IN ZONE " + text(call.arg(2)) : "");
             case CASE -> branches(args);
             default ->
                 symbol(call.op())

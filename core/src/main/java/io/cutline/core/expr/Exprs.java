@@ -178,6 +178,7 @@ public final class Exprs {
         return switch (call.op()) {
             case ONLY_ROW -> false;
             case CAST -> isTotalCast(call.arg(0).type(), call.type());
+            case CAST_IN_ZONE -> call.arg(0).type() == Type.TIMESTAMPTZ && call.type() != Type.TIMESTAMP;
             case LIKE, ILIKE ->
                 call.arg(1) instanceof Expr.Literal pattern
                         && !(pattern.value() instanceof String text && text.endsWith("\\"));

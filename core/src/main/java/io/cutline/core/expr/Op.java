@@ -195,7 +195,8 @@ public enum Op {
     @Tag(85)
     MD5,
 
-    // Times.
+    // Times. On a timestamptz, ADD, SUBTRACT, DATE_TRUNC and EXTRACT work in UTC, or in a zone that is their third
+    // argument.
     /** When the transaction began. {@link Exprs#bind} replaces it, so that every node sees one value. */
     @Tag(86)
     NOW,
@@ -210,7 +211,13 @@ public enum Op {
     @Tag(90)
     TO_TIMESTAMP,
     @Tag(91)
-    MAKE_DATE;
+    MAKE_DATE,
+    /** A zone, as text or an interval, then a timestamp with or without one: {@code AT TIME ZONE}. */
+    @Tag(92)
+    TIMEZONE,
+    /** A value, then a zone: a cast to or from {@code timestamptz} in that zone, where {@link #CAST} works in UTC. */
+    @Tag(93)
+    CAST_IN_ZONE;
 
     public boolean isComparison() {
         return this == EQ || this == NE || this == LT || this == LE || this == GT || this == GE;

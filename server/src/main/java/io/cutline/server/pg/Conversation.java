@@ -108,7 +108,7 @@ final class Conversation {
             Result result = results.next();
             try (Cursor cursor = new Cursor(result, Formats.TEXT)) {
                 result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
-                cursor.send(out, Long.MAX_VALUE, this::checkpoint);
+                cursor.send(out, Long.MAX_VALUE, session.timeZone(), this::checkpoint);
             }
             closePortalsIfEnded(before);
         }
@@ -131,7 +131,7 @@ final class Conversation {
     private void bind(Message message) {
         String name = message.string();
         Statement statement = recall(message.string());
-        List<Object> values = Parameters.read(message, statement.wireTypes());
+        List<Object> values = Parameters.read(message, statement, session.timeZone());
         Formats formats = message.formats();
         statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
         portals.add(name, new Portal(statement, values, formats));
@@ -163,7 +163,7 @@ final class Conversation {
         sql = portal.statement().sql();
         Session.Status before = session.status();
         checkpoint();
-        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, this::checkpoint);
+        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
         closePortalsIfEnded(before);
     }
 

@@ -3,6 +3,7 @@ package io.cutline.server.pg;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Result;
 import java.util.ArrayList;
@@ -29,15 +30,15 @@ final class Cursor implements AutoCloseable {
      *
      * @param checkpoint runs before each wait for rows, and may throw
      */
-    void send(Output out, long limit, Runnable checkpoint) {
+    void send(Output out, long limit, Zone zone, Runnable checkpoint) {
         if (result instanceof CopyResult copy && !ended) {
-            copy(copy, out, checkpoint);
+            copy(copy, out, zone, checkpoint);
             return;
         }
         long sent = 0;
         while (sent < limit && hasRows(checkpoint)) {
             int count = (int) Math.min(batch.rows() - position, limit - sent);
-            out.dataRows(batch, position, position + count, formats);
+            out.dataRows(batch, position, position + count, formats, zone);
             position += count;
             sent += count;
         }
@@ -50,7 +51,7 @@ final class Cursor implements AutoCloseable {
     }
 
     /** A copy cannot be suspended, so it has no limit. */
-    private void copy(CopyResult copy, Output out, Runnable checkpoint) {
+    private void copy(CopyResult copy, Output out, Zone zone, Runnable checkpoint) {
         out.copyOut(copy.names().size());
         if (copy.format().header()) {
             out.copyData(copy.format().line(copy.names()));
@@ -59,7 +60,8 @@ final class Cursor implements AutoCloseable {
         for (; hasRows(checkpoint); position++, sent++) {
             List<String> values = new ArrayList<>(batch.columns().size());
             for (Vector column : batch.columns()) {
-                values.add(column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position)));
+                values.add(
+                        column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position), zone));
             }
             out.copyData(copy.format().line(values));
         }

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.server.net.Client;
 import io.cutline.sql.Session;
 import io.cutline.sql.parse.SqlException;
@@ -122,13 +123,13 @@ final class Output {
         end();
     }
 
-    void dataRows(Batch batch, int from, int to, Formats formats) {
+    void dataRows(Batch batch, int from, int to, Formats formats, Zone zone) {
         Vector[] columns = batch.columns().toArray(Vector[]::new);
         for (int row = from; row < to; row++) {
             begin('D');
             bytes.int16(columns.length);
             for (int i = 0; i < columns.length; i++) {
-                value(columns[i], row, formats.isBinary(i));
+                value(columns[i], row, formats.isBinary(i), zone);
             }
             end();
         }
@@ -185,14 +186,14 @@ final class Output {
         }
     }
 
-    private void value(Vector column, int row, boolean binary) {
+    private void value(Vector column, int row, boolean binary, Zone zone) {
         bytes.int32(-1);
         if (!column.isNull(row)) {
             int start = bytes.size();
             if (binary) {
                 BinaryValues.write(bytes, column, row);
             } else {
-                TextValues.write(bytes, column, row);
+                TextValues.write(bytes, column, row, zone);
             }
             bytes.setInt32(start - Integer.BYTES, bytes.size() - start);
         }

@@ -2,7 +2,7 @@ package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
-import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,8 @@ import java.util.List;
 final class Parameters {
     private Parameters() {}
 
-    static List<Object> read(Message bind, List<PgType> types) {
+    static List<Object> read(Message bind, Statement statement, Zone zone) {
+        List<PgType> types = statement.wireTypes();
         Formats formats = bind.formats();
         int count = bind.uint16();
         if (count != types.size()) {
@@ -27,15 +28,11 @@ final class Parameters {
             } else if (formats.isBinary(i)) {
                 values.add(binary(types.get(i), bind.bytes(length)));
             } else {
-                values.add(text(types.get(i), Message.utf8(bind.bytes(length))));
+                Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
+                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value) : value);
             }
         }
         return values;
-    }
-
-    private static Object text(PgType type, String text) {
-        Object value = TextFormat.parse(type.type(), text);
-        return type == PgType.FLOAT4 ? narrowed((Double) value) : value;
     }
 
     private static double narrowed(double value) {

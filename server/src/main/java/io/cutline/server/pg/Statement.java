@@ -36,6 +36,11 @@ record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implemen
     }
 
     @Override
+    public boolean isInstant(int parameter) {
+        return prepared.isInstant(parameter);
+    }
+
+    @Override
     public Optional<List<Column>> columns() {
         return prepared.columns();
     }

@@ -6,6 +6,7 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import java.time.LocalDate;
 
 /** Writes what {@link TextFormat#format} gives, without making a string for the common values. */
@@ -16,9 +17,10 @@ final class TextValues {
 
     private TextValues() {}
 
-    static void write(Bytes out, Vector column, int row) {
+    static void write(Bytes out, Vector column, int row, Zone zone) {
         boolean written = switch (column) {
-            case LongVector longs -> writeLong(out, longs.type(), longs.values()[row]);
+            case LongVector longs ->
+                (longs.type() != Type.TIMESTAMPTZ || zone.isUtc()) && writeLong(out, longs.type(), longs.values()[row]);
             case DoubleVector doubles -> writeShortDouble(out, doubles.values()[row]);
             case ObjectVector objects -> {
                 if (objects.values()[row] instanceof String text) {
@@ -29,7 +31,7 @@ final class TextValues {
             }
         };
         if (!written) {
-            out.text(TextFormat.format(column.type(), column.get(row)));
+            out.text(TextFormat.format(column.type(), column.get(row), zone));
         }
     }
 

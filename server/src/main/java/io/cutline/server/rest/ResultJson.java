@@ -9,12 +9,15 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.join.Execution;
 import io.cutline.sql.Result;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +27,7 @@ import java.util.TreeMap;
 final class ResultJson {
     private ResultJson() {}
 
-    static void write(JsonGenerator json, Result result, boolean withSeqNos) throws IOException {
+    static void write(JsonGenerator json, Result result, Zone zone, boolean withSeqNos) throws IOException {
         json.writeStartObject();
         json.writeArrayFieldStart("columns");
         for (Column column : result.columns().orElse(List.of())) {
@@ -36,7 +39,7 @@ final class ResultJson {
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
         for (Optional<Batch> batch = result.next(); batch.isPresent(); batch = result.next()) {
-            rows(json, batch.get());
+            rows(json, batch.get(), zone);
         }
         json.writeEndArray();
         json.writeFieldName("cut");
@@ -45,7 +48,7 @@ final class ResultJson {
         json.writeEndObject();
     }
 
-    private static void rows(JsonGenerator json, Batch batch) throws IOException {
+    private static void rows(JsonGenerator json, Batch batch, Zone zone) throws IOException {
         Vector[] columns = batch.columns().toArray(Vector[]::new);
         for (int row = 0; row < batch.rows(); row++) {
             json.writeStartArray();
@@ -53,17 +56,17 @@ final class ResultJson {
                 if (column.isNull(row)) {
                     json.writeNull();
                 } else {
-                    value(json, column, row);
+                    value(json, column, row, zone);
                 }
             }
             json.writeEndArray();
         }
     }
 
-    private static void value(JsonGenerator json, Vector column, int row) throws IOException {
+    private static void value(JsonGenerator json, Vector column, int row, Zone zone) throws IOException {
         switch (column) {
             case DoubleVector doubles -> json.writeNumber(doubles.values()[row]);
-            case LongVector longs -> value(json, longs.type(), longs.values()[row]);
+            case LongVector longs -> value(json, longs.type(), longs.values()[row], zone);
             case ObjectVector objects -> {
                 switch (objects.values()[row]) {
                     case String text -> json.writeString(text);
@@ -74,14 +77,24 @@ final class ResultJson {
         }
     }
 
-    private static void value(JsonGenerator json, Type type, long value) throws IOException {
+    private static void value(JsonGenerator json, Type type, long value, Zone zone) throws IOException {
         switch (type) {
             case BOOLEAN -> json.writeBoolean(value != 0);
             case DATE -> json.writeString(LocalDate.ofEpochDay(value).toString());
-            case TIMESTAMP, TIMESTAMPTZ ->
-                json.writeString(Instant.EPOCH.plus(value, ChronoUnit.MICROS).toString());
+            case TIMESTAMP -> json.writeString(iso(value, Zone.UTC));
+            case TIMESTAMPTZ -> json.writeString(iso(value, zone));
             default -> json.writeNumber(value);
         }
+    }
+
+    /** In UTC if the zone's offset is more than ISO 8601's readers take. */
+    private static String iso(long micros, Zone zone) {
+        Instant instant = Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+        long offset = zone.offsetSeconds(micros);
+        return offset == 0 || Math.abs(offset) > ZoneOffset.MAX.getTotalSeconds()
+                ? instant.toString()
+                : instant.atOffset(ZoneOffset.ofTotalSeconds((int) offset))
+                        .format(DateTimeFormatter.ISO_OFFSET_DATE_TIME);
     }
 
     private static void stats(JsonGenerator json, Execution.Stats stats) throws IOException {

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.value.TextFormat;
 import io.cutline.server.http.DetailedError;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -32,6 +31,7 @@ public final class SqlEndpoint {
             Map.entry("freshness", "cutline.freshness"),
             Map.entry("max_staleness", "cutline.max_staleness"),
             Map.entry("cache", "cutline.cache"),
+            Map.entry("time_zone", "TimeZone"),
             Map.entry("statement_timeout", "statement_timeout"));
 
     private static final String[] KEYS = Stream.concat(
@@ -95,13 +95,16 @@ public final class SqlEndpoint {
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
         List<Object> values = IntStream.range(0, params.size())
-                .mapToObj(i -> params.get(i).isNull() ? null : TextFormat.parse(types.get(i), text(params.get(i))))
+                .mapToObj(i -> params.get(i).isNull()
+                        ? null
+                        : statement.parse(i, types.get(i), text(params.get(i)), session.timeZone()))
                 .toList();
         try (Result result = session.execute(statement, values)) {
             if (result instanceof CopyResult) {
                 throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
             }
-            ResultJson.write(json, result, body.path("explain_cut").asBoolean());
+            ResultJson.write(
+                    json, result, session.timeZone(), body.path("explain_cut").asBoolean());
         }
     }
 

@@ -6,6 +6,7 @@ import io.cutline.core.data.Interval;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
@@ -87,14 +88,15 @@ class ValuesTest {
             bind.int32(0);
             BinaryValues.write(bind, Vector.of(type, List.of(value)), 0);
             bind.setInt32(6, bind.size() - 10);
-            assertThat(Parameters.read(new Message(drain(bind)), List.of(PgType.of(type))))
+            assertThat(Parameters.read(
+                            new Message(drain(bind)), new Statement(null, "", List.of(PgType.of(type))), Zone.UTC))
                     .containsExactly(value);
         });
     }
 
     private void assertSameText(Type type, Object value) {
         Bytes out = new Bytes();
-        TextValues.write(out, Vector.of(type, List.of(value)), 0);
+        TextValues.write(out, Vector.of(type, List.of(value)), 0, Zone.UTC);
         assertThat(new String(drain(out), StandardCharsets.UTF_8))
                 .as("seed %d", seed)
                 .isEqualTo(TextFormat.format(type, value));

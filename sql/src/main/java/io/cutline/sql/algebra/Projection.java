@@ -27,7 +27,7 @@ public final class Projection {
     }
 
     public Ref add(Expr value) {
-        return columns.computeIfAbsent(value, _ -> workspace.fresh(value.type()));
+        return columns.computeIfAbsent(value, _ -> workspace.fresh(value));
     }
 
     /** Computes the values over these rows, joining whatever subqueries they hold. */

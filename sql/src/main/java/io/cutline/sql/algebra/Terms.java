@@ -45,7 +45,8 @@ public final class Terms {
         return switch (call.op()) {
             case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
             case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
-            case CAST -> call.arg(0).type() == Type.TEXT;
+            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
+            case TIMEZONE -> !isConstant(call.arg(0));
             default -> false;
         };
     }

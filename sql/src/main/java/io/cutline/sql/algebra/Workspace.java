@@ -5,6 +5,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.typing.Instants;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -19,7 +20,12 @@ public final class Workspace {
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
+    private final Instants instants = new Instants();
     private int variables;
+
+    public Instants instants() {
+        return instants;
+    }
 
     public Ref fresh(Type type) {
         if (variables == MAX_VARIABLES) {
@@ -28,8 +34,13 @@ public final class Workspace {
         return new Ref(variables++, type);
     }
 
+    /** A variable to hold this value. */
+    public Ref fresh(Expr value) {
+        return instants.define(fresh(value.type()), List.of(value));
+    }
+
     public List<Ref> fresh(List<? extends Expr> like) {
-        return Lists.map(like, value -> fresh(value.type()));
+        return Lists.map(like, this::fresh);
     }
 
     /** Computes these values, each into a new variable. */
@@ -49,7 +60,7 @@ public final class Workspace {
         }
         Ref variable = fresh(type);
         subqueries.put(variable.index(), subquery);
-        return variable;
+        return instants.define(variable, subquery.rows().columns());
     }
 
     public Optional<Subquery> subquery(Expr expr) {

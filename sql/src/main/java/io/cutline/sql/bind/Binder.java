@@ -8,6 +8,7 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.algebra.Node;
 import io.cutline.sql.algebra.Workspace;
@@ -35,16 +36,16 @@ public final class Binder {
     private final CatalogBinder catalog;
     private int steps;
 
-    private Binder(ClusterState state, BaseTables tables, List<Type> parameters) {
+    private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
-        this.typing = new Typing(parameters);
+        this.typing = new Typing(parameters, zone, workspace.instants());
         this.parameterCount = parameters.size();
     }
 
     /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
-    public static Bound bind(Query query, List<Type> parameters, ClusterState state, BaseTables tables) {
-        Binder binder = new Binder(state, tables, parameters);
+    public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
+        Binder binder = new Binder(state, tables, parameters, zone);
         Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
         Node rows = binder.finish(output);
         List<Column> columns = IntStream.range(0, output.names().size())
@@ -55,8 +56,10 @@ public final class Binder {
                 rows,
                 columns,
                 binder.typing.parameterTypes(),
+                binder.workspace.instants().parameters(),
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
+                binder.typing.usesZone(),
                 binder.catalog.isRead());
     }
 

@@ -12,13 +12,17 @@ import java.util.List;
  * <p>What varies between runs comes as further parameters after the statement's own: first the time, which replaces {@code
  * now()}, and then the value of each of {@code settings}.
  *
+ * @param instantParameters the positions of the {@code timestamp} parameters that meet a {@code date} field
  * @param indices every index that the query names, as it was when bound
+ * @param usesZone whether it holds only in the time zone in which it was bound
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
  */
 public record Bound(
         Node rows,
         List<Column> columns,
         List<Type> parameterTypes,
+        List<Integer> instantParameters,
         List<String> settings,
         List<IndexInfo> indices,
+        boolean usesZone,
         boolean readsCatalog) {}

@@ -45,7 +45,9 @@ final class Grouping {
 
     /** The variable that holds an aggregate's result. */
     Ref measure(Typing.Aggregate function, boolean distinct, Expr filter) {
-        return measures.computeIfAbsent(new Measure(function, distinct, filter), _ -> workspace.fresh(function.type()));
+        return measures.computeIfAbsent(
+                new Measure(function, distinct, filter),
+                _ -> workspace.instants().define(workspace.fresh(function.type()), function.args()));
     }
 
     boolean hasAggregates() {
@@ -58,7 +60,7 @@ final class Grouping {
 
     /** A plain column keeps its variable, so that subqueries over the groups can read it. */
     void groupBy(Expr key) {
-        keys.computeIfAbsent(key, _ -> isRowColumn(key) ? (Ref) key : workspace.fresh(key.type()));
+        keys.computeIfAbsent(key, _ -> isRowColumn(key) ? (Ref) key : workspace.fresh(key));
     }
 
     /** Fails if the value reads a column that varies within a group. */

@@ -94,7 +94,7 @@ final class QueryBinder {
         TermBinder terms = new TermBinder(binder, scope.nest(Names.NONE, "VALUES"));
         List<List<Expr>> rows = Lists.map(written, row -> Lists.map(row.items(), terms::bind));
         List<List<Expr>> typed = Binder.at(written.getFirst().at(), () -> unify(rows, "VALUES"));
-        List<Ref> columns = workspace.fresh(typed.getFirst());
+        List<Ref> columns = holding(workspace.fresh(typed.getFirst()), typed);
         List<String> names = IntStream.rangeClosed(1, columns.size())
                 .mapToObj(i -> "column" + i)
                 .toList();
@@ -141,8 +141,15 @@ final class QueryBinder {
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));
         }
         return first instanceof Node.Union union
-                ? new Node.Union(union.columns(), Lists.concat(union.arms(), List.of(second)))
-                : new Node.Union(workspace.fresh(first.columns()), List.of(first, second));
+                ? new Node.Union(holding(union.columns(), typed), Lists.concat(union.arms(), List.of(second)))
+                : new Node.Union(holding(workspace.fresh(first.columns()), typed), List.of(first, second));
+    }
+
+    /** Notes that each column takes its values from all these rows. */
+    private List<Ref> holding(List<Ref> columns, List<List<Expr>> rows) {
+        return IntStream.range(0, columns.size())
+                .mapToObj(i -> workspace.instants().define(columns.get(i), Lists.map(rows, row -> row.get(i))))
+                .toList();
     }
 
     /** Casts each column of these rows to the type that its values have in common. */

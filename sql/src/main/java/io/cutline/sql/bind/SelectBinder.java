@@ -66,7 +66,7 @@ final class SelectBinder {
             rows = Unnester.filter(workspace, grouping.aggregate(rows), kept);
         }
         Unnester unnester = new Unnester(workspace, rows);
-        values.replaceAll(unnester::value);
+        values.replaceAll(value -> workspace.instants().define(unnester.value(value), List.of(value)));
         rows = select.distinct() ? distinct(unnester.node()) : unnester.node();
         return sorted(rows, distinctOn, orderBy, query);
     }
@@ -78,7 +78,7 @@ final class SelectBinder {
         List<SortKey> orderBy =
                 orderBy(query, new TermBinder(binder, outer.nest(new Names(fields, Map.of()), "ORDER BY")));
         Unnester unnester = new Unnester(workspace, finished.rows());
-        values.replaceAll(unnester::value);
+        values.replaceAll(value -> workspace.instants().define(unnester.value(value), List.of(value)));
         return sorted(unnester.node(), List.of(), orderBy, query);
     }
 

@@ -94,6 +94,9 @@ public final class Parser {
             tokens.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
             return new Statement.SetModes(modes(true));
         }
+        if (tokens.accept("time", "zone", "interval")) {
+            return new Assign("timezone", zoneInterval(), local);
+        }
         boolean needsEquals = !tokens.sees("time", "zone") && !tokens.sees("names") && !tokens.sees("schema");
         String name = settingName();
         if (needsEquals && !tokens.acceptAny("to", "=")) {
@@ -101,6 +104,20 @@ public final class Parser {
         }
         boolean toDefault = tokens.accept("default") || (!needsEquals && tokens.accept("local"));
         return new Assign(name, toDefault ? null : String.join(", ", tokens.list(this::settingValue)), local);
+    }
+
+    /** The last field, if any is named, is the unit of a bare number. */
+    private String zoneInterval() {
+        String text = tokens.take(Kind.STRING, "a string").text();
+        boolean bare = text.matches(" *[-+]?[0-9]+ *");
+        if (tokens.accept("hour", "to", "minute")) {
+            text += bare ? " minute" : "";
+        } else if (tokens.sees("hour") && !bare) {
+            throw SqlException.unsupported("an interval field after anything but a whole number", tokens.at());
+        } else if (tokens.accept("hour")) {
+            text += " hour";
+        }
+        return "INTERVAL '" + text + "'";
     }
 
     private String settingName() {
@@ -125,6 +142,8 @@ public final class Parser {
     private String settingValue() {
         if (tokens.accept("-")) {
             return "-" + tokens.take(Kind.NUMBER, "a number").text();
+        } else if (tokens.accept("+")) {
+            return tokens.take(Kind.NUMBER, "a number").text();
         }
         Kind kind = tokens.peek().kind();
         return kind == Kind.STRING || kind == Kind.NUMBER ? tokens.take().text() : tokens.label();

@@ -4,6 +4,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.join.plan.Plan;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.bind.Binder;
@@ -30,14 +31,16 @@ record Compiled(
         Plan plan,
         List<Column> columns,
         List<Type> parameterTypes,
+        List<Integer> instantParameters,
         List<String> settings,
         List<IndexInfo> indices,
+        boolean usesZone,
         boolean readsCatalog,
         boolean listsIndices) {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 
     /** The tokens must be those of a {@link Statement.Read}. */
-    static Compiled of(List<Token> tokens, List<Type> declared, ClusterState state, BaseTables tables) {
+    static Compiled of(List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, BaseTables tables) {
         Statement.Read read = (Statement.Read) Parser.parse(tokens);
         int mentioned = tokens.stream()
                 .filter(token -> token.kind() == Token.Kind.PARAMETER)
@@ -50,14 +53,16 @@ record Compiled(
             found.add(name);
             return tables.find(name, readable);
         };
-        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), state, noting);
+        Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting);
         return new Compiled(
                 read.mode(),
                 Planner.plan(bound.rows()),
                 read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
                 bound.parameterTypes(),
+                bound.instantParameters(),
                 bound.settings(),
                 bound.indices(),
+                bound.usesZone(),
                 bound.readsCatalog(),
                 found.stream().anyMatch(NodeTables.SCHEMA::contains));
     }

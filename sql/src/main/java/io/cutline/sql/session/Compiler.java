@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.EnumSet;
@@ -18,6 +19,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Gives queries their plans, from the node's cache if it can. Any thread may call it. */
@@ -79,33 +81,33 @@ final class Compiler {
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
-    Planned compile(List<Token> tokens, List<Type> declared, Watch watch) {
+    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, Watch watch) {
         ClusterState known = catalog.state();
         Planned planned;
         try {
-            planned = compile(tokens, declared, known, watch);
+            planned = compile(tokens, declared, zone, known, watch);
         } catch (CutlineException e) {
             if (!MAY_BE_OUT_OF_DATE.contains(e.code())) {
                 throw e;
             }
-            return compile(tokens, declared, watch.await(catalog.sync().copy()), watch);
+            return compile(tokens, declared, zone, watch.await(catalog.sync().copy()), watch);
         }
         ClusterState leased = planned.compiled().listsIndices() ? watch.await(catalog.leased()) : known;
-        return leased.version() == known.version() ? planned : compile(tokens, declared, leased, watch);
+        return leased.version() == known.version() ? planned : compile(tokens, declared, zone, leased, watch);
     }
 
-    private Planned compile(List<Token> tokens, List<Type> declared, ClusterState state, Watch watch) {
+    private Planned compile(List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, Watch watch) {
         boolean liftable = declared.isEmpty()
                 && tokens.size() <= MAX_CACHED_TOKENS
                 && tokens.stream().noneMatch(token -> token.kind() == Token.Kind.PARAMETER);
-        Optional<Planned> byShape = liftable ? byShape(tokens, state, watch) : Optional.empty();
-        return byShape.orElseGet(() -> plan(Shape.unlifted(tokens, declared), state, watch));
+        Optional<Planned> byShape = liftable ? byShape(tokens, zone, state, watch) : Optional.empty();
+        return byShape.orElseGet(() -> plan(Shape.unlifted(tokens, declared, zone), state, watch));
     }
 
     /** Empty on any failure: the query as written may be right, and if not it gives the better message. */
-    private Optional<Planned> byShape(List<Token> tokens, ClusterState state, Watch watch) {
+    private Optional<Planned> byShape(List<Token> tokens, Zone zone, ClusterState state, Watch watch) {
         try {
-            return Optional.of(plan(Shape.lifted(tokens), state, watch));
+            return Optional.of(plan(Shape.lifted(tokens, zone), state, watch));
         } catch (CutlineException e) {
             if (e.code() == ErrorCode.TOO_COMPLEX) {
                 throw e;
@@ -118,15 +120,24 @@ final class Compiler {
     private Planned plan(Shape shape, ClusterState state, Watch watch) {
         String key = shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
-        Supplier<Compiled> planning = () -> cached(key, state).orElseGet(() -> planAndKeep(key, shape, state));
-        Compiled compiled =
-                cached(key, state).orElseGet(() -> watch.await(CompletableFuture.supplyAsync(planning, planners)));
+        Supplier<Compiled> planning =
+                () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));
+        Compiled compiled = cached(key, shape.zone(), state)
+                .orElseGet(() -> watch.await(CompletableFuture.supplyAsync(planning, planners)));
         return new Planned(compiled, shape.values(compiled.parameterTypes()));
     }
 
-    private Optional<Compiled> cached(String key, ClusterState state) {
+    private Optional<Compiled> cached(String key, Zone zone, ClusterState state) {
+        Predicate<Compiled> isCurrent = plan -> plan.indicesIn(state).isPresent();
         return Optional.ofNullable(plans.getIfPresent(key))
-                .filter(plan -> plan.indicesIn(state).isPresent());
+                .filter(isCurrent)
+                .or(() -> Optional.ofNullable(plans.getIfPresent(inZone(key, zone)))
+                        .filter(isCurrent));
+    }
+
+    /** The key of a plan that depends on its zone. All zones share the others, whose keys never start with a digit. */
+    private static String inZone(String key, Zone zone) {
+        return zone.name().length() + ":" + zone.name() + key;
     }
 
     private Compiled planAndKeep(String key, Shape shape, ClusterState state) {
@@ -134,7 +145,7 @@ final class Compiler {
         if (!compiled.readsCatalog()
                 && shape.tokens().size() <= MAX_CACHED_TOKENS
                 && key.length() <= MAX_CACHED_KEY_LENGTH) {
-            plans.put(key, compiled);
+            plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled);
         }
         return compiled;
     }
@@ -142,7 +153,7 @@ final class Compiler {
     /** The limits on nesting each bound one step. Should several combine to beat them, the stack is the last. */
     private Compiled planAfresh(Shape shape, ClusterState state) {
         try {
-            return Compiled.of(shape.tokens(), shape.declared(), state, tables);
+            return Compiled.of(shape.tokens(), shape.declared(), shape.zone(), state, tables);
         } catch (StackOverflowError _) {
             throw ErrorCode.TOO_COMPLEX.error("the statement nests too deeply");
         }

@@ -15,6 +15,11 @@ record PreparedCopy(Prepared query, CopyFormat format) implements Prepared {
     }
 
     @Override
+    public boolean isInstant(int parameter) {
+        return query.isInstant(parameter);
+    }
+
+    @Override
     public Optional<List<Column>> columns() {
         return Optional.empty();
     }

@@ -51,7 +51,7 @@ final class Queries implements QueryResult.Owner {
 
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
     Result start(PreparedQuery query, List<Object> values, Watch watch) {
-        query.refreshCatalog(watch);
+        query.refresh(settings.zone(), watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
         if (compiled.mode() == Statement.Mode.EXPLAIN) {
@@ -78,7 +78,9 @@ final class Queries implements QueryResult.Owner {
                 // Literals that were lifted are still in the tokens, and a query that has any has no other values.
                 host.recent()
                         .note(new RecentQueries.Sample(
-                                query.tokens(), bound.params().subList(0, values.size())));
+                                query.tokens(),
+                                bound.params().subList(0, values.size()),
+                                Optional.of(settings.get(Setting.TIME_ZONE))));
             }
             return new QueryResult.Run(host.engine().start(bound), snapshot);
         } catch (RuntimeException e) {

@@ -2,11 +2,13 @@ package io.cutline.sql.session;
 
 import io.cutline.core.expr.Expr;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.Added;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** The last queries that this node started, for a node that wants to rehearse. Thread-safe. */
 public final class RecentQueries {
@@ -15,7 +17,10 @@ public final class RecentQueries {
     private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** A query as it was run. */
-    public record Sample(List<Token> tokens, List<Expr.Literal> parameters) {
+    public record Sample(
+            List<Token> tokens,
+            List<Expr.Literal> parameters,
+            @Added(tag = 0, skippable = true) Optional<String> timeZone) {
         private long size() {
             return tokens.stream().mapToLong(token -> token.text().length() + 1).sum()
                     + parameters.stream()

@@ -71,6 +71,7 @@ public final class Rehearsal {
         Settings settings =
                 new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
         try (SqlSession session = new SqlSession(host, settings)) {
+            sample.timeZone().ifPresent(zone -> session.set(Setting.TIME_ZONE.key, zone));
             Prepared query = session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));
             // One batch is enough, however long the answer.
             session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))

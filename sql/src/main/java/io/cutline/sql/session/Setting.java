@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.value.Zones;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -43,8 +44,7 @@ enum Setting {
     SERVER_VERSION("server_version", "15.0", null),
     SESSION_AUTHORIZATION("session_authorization", "cutline", null),
     STANDARD_STRINGS("standard_conforming_strings", "on", Syntax.supported("on|true", "on")),
-    TIME_ZONE(
-            "TimeZone", "UTC", Syntax.supported("(etc/)?(utc|uct|gmt|zulu|universal)|(utc|gmt)?[-+]?00?(:00)?", "UTC"));
+    TIME_ZONE("TimeZone", "UTC", value -> Zones.ofSetting(value).name());
 
     private static final Map<String, Setting> BY_KEY =
             Arrays.stream(values()).collect(Collectors.toMap(setting -> setting.key, setting -> setting));

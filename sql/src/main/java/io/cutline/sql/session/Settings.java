@@ -2,6 +2,8 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
 import io.cutline.sql.CutReport;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,7 +20,7 @@ import java.util.regex.Pattern;
 /** One session's settings. As in PostgreSQL, a rollback undoes SET, and the end of a transaction undoes SET LOCAL. */
 final class Settings {
     private static final int MAX_SETTINGS = 1_000;
-    private static final Pattern OPTION = Pattern.compile("(?:-c *|--)([^= ]+)=((?:\\\\.|[^ ])*+)");
+    private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|\\S)*+)\\s*+");
 
     /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
     private static final Pattern INERT = Pattern.compile(
@@ -34,22 +36,32 @@ final class Settings {
 
     private Map<String, String> beforeTransaction = Map.of();
     private Map<String, String> reported;
+    private Zone zone = Zone.UTC;
     private Optional<CutReport> lastCut = Optional.empty();
 
     Settings(Map<String, String> sent) {
-        for (Matcher option = OPTION.matcher(sent.getOrDefault("options", "")); option.find(); ) {
-            set(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"), false);
-        }
+        setOptions(sent.getOrDefault("options", "").strip());
         sent.forEach((name, value) -> {
             switch (name.toLowerCase(Locale.ROOT)) {
                 case "user" -> session.put(Setting.SESSION_AUTHORIZATION.key, value);
-                // Drivers send their machine's zone unasked. The reply tells them that ours is UTC.
-                case "options", "database", "replication", "timezone" -> {}
+                case "options", "database", "replication" -> {}
                 default -> set(name, value, false);
             }
         });
         startup.putAll(session);
         session.clear();
+    }
+
+    /** The server's other switches, such as {@code -e} for dates with the day first, are refused. */
+    private void setOptions(String options) {
+        Matcher option = OPTION.matcher(options);
+        for (int at = 0; at < options.length(); at = option.end()) {
+            if (!option.region(at, options.length()).lookingAt()) {
+                throw ErrorCode.UNSUPPORTED.error(
+                        "the option \"", options.substring(at), "\" is not supported: write -c name=value");
+            }
+            set(option.group(1).replace('-', '_'), option.group(2).replaceAll("\\\\(.)", "$1"), false);
+        }
     }
 
     String get(Setting setting) {
@@ -73,6 +85,14 @@ final class Settings {
 
     Duration duration(Setting setting) {
         return Duration.ofMillis(Syntax.millis(get(setting)));
+    }
+
+    Zone zone() {
+        String name = get(Setting.TIME_ZONE);
+        if (!name.equals(zone.name())) {
+            zone = Zones.ofSetting(name);
+        }
+        return zone;
     }
 
     private String lookUp(String key) {

@@ -4,6 +4,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.parse.Token.Kind;
@@ -20,20 +21,21 @@ import java.util.Set;
  * lifted, and the third fails to bind, after which the query is planned as written.
  *
  * @param literals what the parameters stand for
+ * @param zone the session's, which the plan holds wherever it matters
  */
-record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals) {
+record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literals, Zone zone) {
     private static final Set<String> BEFORE = Set.of(
             "=", "<>", "<", "<=", ">", ">=", "like", "ilike", "between", "and", "date", "timestamp", "timestamptz");
     private static final Set<String> NOT_AFTER = Set.of("between", "in", "not");
     private static final Set<String> LISTS = Set.of("in", "match");
 
     /** The query as it is. */
-    static Shape unlifted(List<Token> tokens, List<Type> declared) {
-        return new Shape(tokens, declared, List.of());
+    static Shape unlifted(List<Token> tokens, List<Type> declared, Zone zone) {
+        return new Shape(tokens, declared, List.of(), zone);
     }
 
     /** The query must have no parameters of its own. */
-    static Shape lifted(List<Token> written) {
+    static Shape lifted(List<Token> written, Zone zone) {
         List<Token> tokens = new ArrayList<>(written);
         List<Expr.Literal> literals = new ArrayList<>();
         boolean inList = false;
@@ -50,10 +52,10 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
                 tokens.set(i, new Token(Kind.PARAMETER, Integer.toString(literals.size()), token.at()));
             }
         }
-        return new Shape(tokens, Lists.map(literals, Expr::type), literals);
+        return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone);
     }
 
-    /** Equal for shapes that mean the same, whatever their blanks, comments and case. */
+    /** Equal for shapes that mean the same, whatever their blanks, comments, case and zone. */
     String key() {
         StringBuilder key = new StringBuilder(512).append(declared);
         for (Token token : tokens.subList(0, tokens.size() - 1)) {
@@ -70,8 +72,12 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
         List<Expr.Literal> values = new ArrayList<>(literals);
         for (int i = 0; i < values.size(); i++) {
             if (values.get(i).type() == Type.UNKNOWN) {
-                values.set(i, new Expr.Literal(types.get(i), TextFormat.parse(types.get(i), (String)
-                        values.get(i).value())));
+                values.set(
+                        i,
+                        new Expr.Literal(
+                                types.get(i),
+                                TextFormat.parse(
+                                        types.get(i), (String) values.get(i).value(), zone)));
             }
         }
         return values;

@@ -7,6 +7,7 @@ import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.access.Caller;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cuts;
 import io.cutline.join.Engine;
@@ -100,8 +101,8 @@ public final class SqlService implements Sessions {
         IndexInfo index = new IndexInfo("t", new UUID(0, 0), 0, true, IndexSettings.DEFAULT, mapping, List.of());
         ClusterState state = new ClusterState(0, Map.of(), Map.of(index.name(), index));
         for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            WARM_UP_QUERIES.forEach(
-                    query -> Compiled.of(Lexer.statements(query).getFirst(), List.of(), state, BaseTables.NONE));
+            WARM_UP_QUERIES.forEach(query ->
+                    Compiled.of(Lexer.statements(query).getFirst(), List.of(), Zone.UTC, state, BaseTables.NONE));
         }
     }
 }

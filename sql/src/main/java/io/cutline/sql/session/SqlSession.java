@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
@@ -59,7 +60,8 @@ final class SqlSession implements Session {
         }
         return started(
                 tokens,
-                watch -> queries.start(new PreparedQuery(compiler, tokens, List.of(), false, watch), List.of(), watch));
+                watch -> queries.start(
+                        new PreparedQuery(compiler, tokens, List.of(), timeZone(), false, watch), List.of(), watch));
     }
 
     @Override
@@ -81,7 +83,7 @@ final class SqlSession implements Session {
     Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
         transaction.requireNotFailed();
         try (Watch watch = queries.watch()) {
-            return new PreparedQuery(compiler, tokens, declared, true, watch);
+            return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
         }
     }
 
@@ -209,6 +211,11 @@ final class SqlSession implements Session {
     @Override
     public Map<String, String> reportedSettings() {
         return settings.reported();
+    }
+
+    @Override
+    public Zone timeZone() {
+        return settings.zone();
     }
 
     @Override

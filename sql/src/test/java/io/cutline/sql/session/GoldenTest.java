@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.expr.value.Zone;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
@@ -42,7 +43,7 @@ class GoldenTest {
     private String outcome(String query) {
         try {
             Compiled compiled =
-                    Compiled.of(Lexer.statements(query).getFirst(), List.of(), node.state(), BaseTables.NONE);
+                    Compiled.of(Lexer.statements(query).getFirst(), List.of(), Zone.UTC, node.state(), BaseTables.NONE);
             return "gives " + Lists.map(compiled.columns(), column -> column.name() + " " + column.type())
                     + (compiled.parameterTypes().isEmpty() ? "" : " of " + compiled.parameterTypes())
                     + "\n" + PlanText.of(compiled.plan());

@@ -48,11 +48,11 @@ class SessionTest {
         assertThat(run("SET cutline.cache = true; RESET ALL; SHOW cutline.cache"))
                 .containsExactly("SET", "RESET", "off");
         assertThat(session.reportedSettings())
-                .containsEntry("TimeZone", "UTC")
+                .containsEntry("TimeZone", "Asia/Tokyo")
                 .containsEntry("session_authorization", "ann");
         fails("SET cutline.freshnes = latest", ErrorCode.UNDEFINED_SETTING);
         fails("SET cutline.freshness = soon", ErrorCode.BAD_REQUEST);
-        fails("SET TIME ZONE 'Europe/Berlin'", ErrorCode.UNSUPPORTED);
+        fails("SET TIME ZONE 'Europe/Atlantis'", ErrorCode.BAD_REQUEST);
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +47,8 @@ public final class Folding {
                         : asList(call.args()).orElseGet(() -> Exprs.or(call.args()));
             case NOT -> negate(call.arg(0));
             case CASE -> foldCase(call);
+            // A shard can see through a cast, and compare its stored values as they are.
+            case TIMEZONE -> isUtc(call.arg(0)) ? Exprs.call(Op.CAST, call.type(), call.arg(1)) : call;
             case EQ, NE, LT, LE, GT, GE -> Narrowing.comparison(call);
             case IN -> isNull(call.arg(0)) ? new Expr.Literal(Type.BOOLEAN, null) : Narrowing.inList(call);
             default -> call;
@@ -85,6 +89,12 @@ public final class Folding {
         return expr instanceof Expr.Call call
                 && call.op() != Op.NOW
                 && call.args().stream().allMatch(Expr.Literal.class::isInstance);
+    }
+
+    private static boolean isUtc(Expr zone) {
+        return zone instanceof Expr.Literal literal
+                && literal.value() instanceof String name
+                && Zones.find(name).filter(Zone::isUtc).isPresent();
     }
 
     private static boolean isNull(Expr expr) {

@@ -10,6 +10,8 @@ import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.TimeFields;
 import io.cutline.core.expr.value.Times;
 import io.cutline.core.expr.value.Unit;
+import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -20,17 +22,17 @@ final class TimeFunctions {
 
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
-            case DATE_TRUNC ->
-                withUnit(
-                        call,
-                        call.type() == Type.INTERVAL
-                                ? (unit, a) -> Times.truncate(unit, a.interval(1))
-                                : (unit, a) -> Times.truncate(unit, a.whole(1)));
-            case EXTRACT ->
-                withUnit(
-                        call,
-                        (unit, a) -> Casts.cast(
-                                TimeFields.extract(unit, call.arg(1).type(), a.get(1)), Type.NUMERIC, call.type()));
+            case DATE_TRUNC -> truncate(call);
+            case EXTRACT -> {
+                Body field = extract(call);
+                yield a -> Casts.cast(field.apply(a), Type.NUMERIC, call.type());
+            }
+            case TIMEZONE ->
+                call.type() == Type.TIMESTAMP
+                        ? withZone(call, 0, zone -> a -> zone.toLocal(a.whole(1)))
+                        : withZone(call, 0, zone -> a -> zone.toInstant(a.whole(1)));
+            case CAST_IN_ZONE ->
+                withZone(call, 1, zone -> a -> Casts.cast(a.get(0), call.arg(0).type(), call.type(), zone));
             case FIT_TIMESTAMP -> a -> Times.round(a.whole(0), (int) a.whole(1));
             case TO_TIMESTAMP -> a -> Times.fromEpochSeconds(a.real(0));
             case MAKE_DATE -> a -> Times.makeDate(a.whole(0), a.whole(1), a.whole(2));
@@ -38,6 +40,39 @@ final class TimeFunctions {
             default -> null;
         };
         return Optional.ofNullable(body);
+    }
+
+    private static Body truncate(Expr.Call call) {
+        if (hasZone(call)) {
+            return withZone(call, 2, zone -> withUnit(call, (unit, a) -> zone.truncate(unit, a.whole(1))));
+        }
+        return call.type() == Type.INTERVAL
+                ? withUnit(call, (unit, a) -> Times.truncate(unit, a.interval(1)))
+                : withUnit(call, (unit, a) -> Times.truncate(unit, a.whole(1)));
+    }
+
+    private static Body extract(Expr.Call call) {
+        return hasZone(call)
+                ? withZone(call, 2, zone -> withUnit(call, (unit, a) -> TimeFields.extract(unit, a.whole(1), zone)))
+                : withUnit(
+                        call, (unit, a) -> TimeFields.extract(unit, call.arg(1).type(), a.get(1)));
+    }
+
+    private static boolean hasZone(Expr.Call call) {
+        return call.args().size() == 3;
+    }
+
+    /** The argument at this position is a zone, which is looked up only once if it is a literal that names one. */
+    private static Body withZone(Expr.Call call, int position, Function<Zone, Body> body) {
+        if (call.arg(position).type() == Type.INTERVAL) {
+            return a -> body.apply(Zones.of(a.interval(position))).apply(a);
+        }
+        Optional<Zone> constant =
+                call.arg(position) instanceof Expr.Literal literal && literal.value() instanceof String name
+                        ? Zones.find(name)
+                        : Optional.empty();
+        return constant.map(body)
+                .orElse(a -> body.apply(Zones.named(a.text(position))).apply(a));
     }
 
     /** The first argument names a unit, which is looked up only once if it is a literal. */
@@ -59,6 +94,9 @@ final class TimeFunctions {
 
     private static Body addOrSubtract(Expr.Call call, boolean subtract) {
         Function<Args, Interval> added = a -> subtract ? Intervals.negate(a.interval(1)) : a.interval(1);
+        if (hasZone(call)) {
+            return withZone(call, 2, zone -> a -> zone.add(a.whole(0), added.apply(a)));
+        }
         return switch (call.arg(1).type()) {
             case INTERVAL ->
                 call.type() == Type.INTERVAL

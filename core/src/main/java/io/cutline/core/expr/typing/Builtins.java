@@ -161,21 +161,14 @@ final class Builtins {
         FUNCTIONS.add("now current_timestamp transaction_timestamp", now, TIMESTAMPTZ);
         FUNCTIONS.add("localtimestamp", now, TIMESTAMP);
         FUNCTIONS.add("current_date", now, DATE);
-        FUNCTIONS.add("timezone", Builtins::inUtc, TIMESTAMPTZ, TEXT, TIMESTAMP);
-        FUNCTIONS.add("timezone", Builtins::inUtc, TIMESTAMP, TEXT, TIMESTAMPTZ);
+        for (Type zone : List.of(TEXT, INTERVAL)) {
+            function(Op.TIMEZONE, TIMESTAMPTZ, zone, TIMESTAMP);
+            function(Op.TIMEZONE, TIMESTAMP, zone, TIMESTAMPTZ);
+        }
+        function(Op.DATE_TRUNC, TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT);
         function(Op.TO_TIMESTAMP, TIMESTAMPTZ, DOUBLE);
         function(Op.MAKE_DATE, DATE, INTEGER, INTEGER, INTEGER);
         FUNCTIONS.add("to_timestamp", refused("to_timestamp with a format"), TIMESTAMPTZ, TEXT, TEXT);
-        FUNCTIONS.add("date_trunc", refused("date_trunc with a time zone"), TIMESTAMPTZ, TEXT, TIMESTAMPTZ, TEXT);
-    }
-
-    private static Expr inUtc(Type result, List<Expr> args) {
-        if (args.getFirst() instanceof Expr.Literal zone
-                && zone.value() instanceof String name
-                && name.equalsIgnoreCase("utc")) {
-            return Coercion.convert(args.getLast(), result);
-        }
-        throw ErrorCode.UNSUPPORTED.error("a time zone other than 'UTC' is not supported");
     }
 
     private static void aggregates() {

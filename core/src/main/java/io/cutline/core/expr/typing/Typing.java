@@ -9,6 +9,7 @@ import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.Folding;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,10 +30,18 @@ public final class Typing {
     public record Aggregate(AggregateCall.Kind kind, Type type, List<Expr> args) {}
 
     private final List<Type> params;
+    private final Instants instants;
+    private final SessionZone zone;
 
-    /** @param declaredParams the types that the client gave, with UNKNOWN for those to infer */
-    public Typing(List<Type> declaredParams) {
+    /**
+     * @param declaredParams the types that the client gave, with UNKNOWN for those to infer
+     * @param zone the session's
+     * @param instants must hear of each column before an expression reads it
+     */
+    public Typing(List<Type> declaredParams, Zone zone, Instants instants) {
         this.params = new ArrayList<>(declaredParams);
+        this.instants = instants;
+        this.zone = new SessionZone(zone, instants);
     }
 
     public static Expr string(String text) {
@@ -78,6 +87,11 @@ public final class Typing {
         return List.copyOf(params);
     }
 
+    /** Whether the statement's expressions hold only in the session's time zone, once it is bound. */
+    public boolean usesZone() {
+        return zone.isUsed();
+    }
+
     /** An explicit cast. The modifiers are those of {@code numeric(p, s)} or {@code varchar(n)}. */
     public Expr cast(Expr expr, String typeName, List<Integer> modifiers) {
         return Coercion.constrain(coerce(expr, type(typeName)), typeName, modifiers);
@@ -89,9 +103,9 @@ public final class Typing {
             if (params.get(param.index()) == Type.UNKNOWN) {
                 params.set(param.index(), type);
             }
-            return Coercion.convert(param(param.index()), type);
+            return zone.convert(param(param.index()), type);
         }
-        return Coercion.convert(expr, type);
+        return zone.convert(expr, type);
     }
 
     /** Takes what still has no type for text. */
@@ -172,7 +186,9 @@ public final class Typing {
                 yield new Expr.Call(
                         Op.valueOf(name.toUpperCase(Locale.ROOT)),
                         Type.TEXT,
-                        args.stream().map(this::resolved).toList());
+                        args.stream()
+                                .map(arg -> arg.type() == Type.TIMESTAMPTZ ? coerce(arg, Type.TEXT) : resolved(arg))
+                                .toList());
             }
             case "date", "text", "bool", "int2", "int4", "int8", "float8" -> {
                 requireArgs(name, args.size() == 1);
@@ -191,6 +207,10 @@ public final class Typing {
     /** PostgreSQL compares integers of two sizes, and times of two types, uncast, so there the first keeps its type. */
     private Expr nullIf(Expr value, Expr other) {
         Type compared = chooseOperator("=", value, other).params().getFirst();
+        if (compared == Type.TIMESTAMPTZ && value.type() != compared && value.type() != Type.UNKNOWN) {
+            // A cast there and back would change a time that the zone's clocks skipped.
+            return caseWhen(List.of(operator("=", value, other)), List.of(nullLiteral()), value);
+        }
         Expr call = new Expr.Call(Op.NULLIF, compared, coerceAll(List.of(value, other), compared));
         boolean uncast = value.type() != Type.UNKNOWN && (compared.isInteger() || compared.isTimestamp());
         return uncast ? coerce(call, value.type()) : call;
@@ -246,7 +266,9 @@ public final class Typing {
     }
 
     private Expr build(Signature<Builtins.Form> form, List<Expr> args) {
-        return form.meaning().build(form.result(), coerceEach(args, form.params()));
+        // AT TIME ZONE 'UTC' folds to a cast, which must not be taken for one in the session's zone.
+        Expr call = zone.applyTo(form.meaning().build(form.result(), coerceEach(args, form.params())));
+        return call instanceof Expr.Call built && built.op() == Op.TIMEZONE ? Folding.foldRoot(call) : call;
     }
 
     private List<Expr> coerceAll(List<Expr> exprs, Type type) {
@@ -254,9 +276,11 @@ public final class Typing {
     }
 
     private List<Expr> coerceEach(List<Expr> exprs, List<Type> types) {
-        return IntStream.range(0, exprs.size())
+        List<Expr> coerced = IntStream.range(0, exprs.size())
                 .mapToObj(i -> coerce(exprs.get(i), types.get(i)))
                 .toList();
+        instants.meet(coerced);
+        return coerced;
     }
 
     private static List<Type> types(List<Expr> exprs) {

@@ -23,7 +23,24 @@ public final class Casts {
         return from == to || from == Type.UNKNOWN || (alike && from.compareTo(to) < 0);
     }
 
-    /** Converts a boxed value that is not null, by a cast that {@link #exists}. */
+    /** A cast to or from {@code timestamptz}, in a zone. */
+    public static Object cast(Object value, Type from, Type to, Zone zone) {
+        if (to == Type.TIMESTAMPTZ) {
+            return value instanceof String text
+                    ? TextFormat.parse(to, text, zone)
+                    : zone.toInstant((Long) cast(value, from, Type.TIMESTAMP));
+        }
+        long instant = (Long) value;
+        return switch (to) {
+            case TEXT -> TextFormat.format(from, value, zone);
+            case DATE ->
+                Times.day(instant)
+                        + Times.day(Times.timeOfDay(instant) + zone.offsetSeconds(instant) * Intervals.SECOND);
+            default -> zone.toLocal(instant);
+        };
+    }
+
+    /** Converts a boxed value that is not null, by a cast that {@link #exists}. The zone is UTC. */
     public static Object cast(Object value, Type from, Type to) {
         if (value instanceof String text) {
             return TextFormat.parse(to, text);

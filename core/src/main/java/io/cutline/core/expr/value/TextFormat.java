@@ -20,20 +20,39 @@ public final class TextFormat {
 
     private TextFormat() {}
 
-    /** The text of a boxed value that is not null. */
+    /** In UTC. */
     public static String format(Type type, Object value) {
+        return format(type, value, Zone.UTC);
+    }
+
+    /** The text of a boxed value that is not null. Only a {@code timestamptz} depends on the zone. */
+    public static String format(Type type, Object value, Zone zone) {
         return switch (type) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
             case SMALLINT, INTEGER, BIGINT, TEXT, UNKNOWN -> value.toString();
             case NUMERIC -> ((BigDecimal) value).toPlainString();
             case DOUBLE -> formatDouble((Double) value);
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.format(type, (Long) value);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.format(type, (Long) value, zone);
             case INTERVAL -> IntervalText.format((Interval) value);
         };
     }
 
-    /** The boxed value, or the error that PostgreSQL gives. */
+    /** In UTC. */
     public static Object parse(Type type, String text) {
+        return parse(type, text, Zone.UTC);
+    }
+
+    /**
+     * A {@code timestamp} in UTC. Where PostgreSQL would drop a zone that follows the time of day, this heeds it. After a
+     * date alone it does not, since that names a day and no instant.
+     */
+    public static Object parseInstant(String text) {
+        boolean timed = TimeText.hasTimeOfDay(Strings.trim(text, SPACE, true, true));
+        return parse(timed ? Type.TIMESTAMPTZ : Type.TIMESTAMP, text);
+    }
+
+    /** The boxed value, or the error that PostgreSQL gives. The zone is that of a {@code timestamptz} that names none. */
+    public static Object parse(Type type, String text, Zone zone) {
         String bare = Strings.trim(text, SPACE, true, true);
         return switch (type) {
             case TEXT, UNKNOWN -> text;
@@ -41,7 +60,7 @@ public final class TextFormat {
             case SMALLINT, INTEGER, BIGINT -> parseInteger(type, bare);
             case NUMERIC -> parseNumeric(bare);
             case DOUBLE -> parseDouble(bare);
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, bare);
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> TimeText.parse(type, bare, zone);
             case INTERVAL -> IntervalText.parse(bare);
         };
     }

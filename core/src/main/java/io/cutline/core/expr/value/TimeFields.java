@@ -21,11 +21,22 @@ public final class TimeFields {
         return switch (type) {
             case DATE -> BigDecimal.valueOf(ofDate(unit, (Long) value));
             case INTERVAL -> ofInterval(unit, (Interval) value);
-            default -> ofTimestamp(unit, type, (Long) value);
+            case TIMESTAMPTZ -> extract(unit, (Long) value, Zone.UTC);
+            default -> ofTimestamp(unit, (Long) value);
         };
     }
 
-    private static BigDecimal ofTimestamp(Unit unit, Type type, long timestamp) {
+    public static BigDecimal extract(Unit unit, long instant, Zone zone) {
+        return switch (unit) {
+            case EPOCH -> ofTimestamp(unit, instant);
+            case TIMEZONE -> BigDecimal.valueOf(zone.offsetSeconds(instant));
+            case TIMEZONE_HOUR -> BigDecimal.valueOf(zone.offsetSeconds(instant) / 3600);
+            case TIMEZONE_MINUTE -> BigDecimal.valueOf(zone.offsetSeconds(instant) / 60 % 60);
+            default -> ofTimestamp(unit, zone.toLocal(instant));
+        };
+    }
+
+    private static BigDecimal ofTimestamp(Unit unit, long timestamp) {
         long time = Times.timeOfDay(timestamp);
         if (unit.micros > 0) {
             return ofTime(unit, time);
@@ -35,12 +46,7 @@ public final class TimeFields {
             case JULIAN ->
                 Numerics.divide(BigDecimal.valueOf(time), BigDecimal.valueOf(DAY))
                         .add(BigDecimal.valueOf(ofDate(unit, Times.day(timestamp))));
-            case TIMEZONE -> {
-                if (type != Type.TIMESTAMPTZ) {
-                    throw unit.unsupportedFor(type);
-                }
-                yield BigDecimal.ZERO;
-            }
+            case TIMEZONE, TIMEZONE_HOUR, TIMEZONE_MINUTE -> throw unit.unsupportedFor(Type.TIMESTAMP);
             default -> BigDecimal.valueOf(ofDate(unit, Times.day(timestamp)));
         };
     }

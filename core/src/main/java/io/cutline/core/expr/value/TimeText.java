@@ -12,15 +12,15 @@ import java.time.LocalDate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Dates and timestamps as text, in PostgreSQL's ISO style. Input is year first, with an optional numeric offset. */
+/** Dates and timestamps as text, in PostgreSQL's ISO style. Input is year first, with an optional zone. */
 final class TimeText {
     /** Runs of blanks are possessive, or a failure would try each way of sharing one run between four places. */
     private static final Pattern INPUT = Pattern.compile("""
             (?: (?<year>\\d{4,7}) [-/] (?<month>\\d{1,2}) [-/] (?<day>\\d{1,2}) | (?<packed>\\d{8}) )
             (?: (?:\\s++|T) (?<hour>\\d{1,2}) : (?<minute>\\d{1,2}) (?: : (?<second>\\d{1,2}(?:\\.\\d*)?) )?
-                \\s*+ (?<half>AM|PM)? )?
-            \\s*+ (?<earlyEra>BC|AD)?
-            \\s*+ (?: Z | UTC | GMT
+                \\s*+ (?: (?<half>AM|PM) (?![a-z]) )? )?
+            \\s*+ (?: (?<earlyEra>BC|AD) (?![a-z]) )?
+            \\s*+ (?: (?<zone>[a-z]++ (?: [/_+-] [\\w/+:-]*+ | \\d [a-z]++ \\w*+ )?)
                 | (?<sign>[+-]) (?<zoneHour>\\d{1,2}) (?: :? (?<zoneMinute>\\d{2}) (?: : (?<zoneSecond>\\d{2}) )? )? )?
             \\s*+ (?<era>BC|AD)?
             """, Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
@@ -30,17 +30,30 @@ final class TimeText {
 
     private TimeText() {}
 
-    static String format(Type type, long value) {
-        LocalDate date = LocalDate.ofEpochDay(type == Type.DATE ? value : Times.day(value));
+    static String format(Type type, long value, Zone zone) {
+        long offset = type == Type.TIMESTAMPTZ ? zone.offsetSeconds(value) : 0;
+        long time = Times.timeOfDay(value) + offset * SECOND;
+        LocalDate date = LocalDate.ofEpochDay(type == Type.DATE ? value : Times.day(value) + Times.day(time));
         StringBuilder text = new StringBuilder(32);
         pad(text, date.getYear() > 0 ? date.getYear() : 1 - date.getYear(), 4).append('-');
         pad(text, date.getMonthValue(), 2).append('-');
         pad(text, date.getDayOfMonth(), 2);
         if (type != Type.DATE) {
-            appendClock(text.append(' '), Times.timeOfDay(value));
+            appendClock(text.append(' '), Times.timeOfDay(time));
         }
-        text.append(type == Type.TIMESTAMPTZ ? "+00" : "");
+        if (type == Type.TIMESTAMPTZ) {
+            appendOffset(text, offset);
+        }
         return text.append(date.getYear() > 0 ? "" : " BC").toString();
+    }
+
+    /** Appends a sign and hours, and the minutes and seconds as far as there are any. */
+    static StringBuilder appendOffset(StringBuilder text, long seconds) {
+        pad(text.append(seconds < 0 ? '-' : '+'), Math.abs(seconds / 3600), 2);
+        if (seconds % 3600 != 0) {
+            pad(text.append(':'), Math.abs(seconds / 60 % 60), 2);
+        }
+        return seconds % 60 == 0 ? text : pad(text.append(':'), Math.abs(seconds % 60), 2);
     }
 
     /** Appends hours, minutes and seconds without a sign, and a fraction if there is one. */
@@ -61,8 +74,8 @@ final class TimeText {
         return text.repeat('0', Math.max(0, width - digits.length())).append(digits);
     }
 
-    /** As in PostgreSQL, only a timestamp with time zone heeds an offset. */
-    static long parse(Type type, String text) {
+    /** As in PostgreSQL, only a timestamp with time zone heeds a zone: the one in the text, or else the one given. */
+    static long parse(Type type, String text, Zone unnamed) {
         if (text.equalsIgnoreCase("epoch")) {
             return 0;
         }
@@ -73,7 +86,23 @@ final class TimeText {
         long day = day(parts);
         long time = time(parts, text);
         long offset = offset(parts, text);
-        return type == Type.DATE ? day : Times.timestamp(day, type == Type.TIMESTAMPTZ ? time - offset : time);
+        Zone zone = parts.group("zone") == null ? unnamed : zone(parts.group("zone"), type, text);
+        if (type != Type.TIMESTAMPTZ) {
+            return type == Type.DATE ? day : Times.timestamp(day, time);
+        }
+        return parts.group("sign") != null
+                ? Times.timestamp(day, time - offset)
+                : zone.toInstant(Times.timestamp(day, time));
+    }
+
+    static boolean hasTimeOfDay(String text) {
+        Matcher parts = INPUT.matcher(text);
+        return text.length() <= MAX_LENGTH && parts.matches() && parts.group("hour") != null;
+    }
+
+    /** A plain word that is no zone may have been meant as anything. */
+    private static Zone zone(String name, Type type, String text) {
+        return Zones.find(name).orElseThrow(() -> name.contains("/") ? Zones.unknown(name) : refusal(type, text));
     }
 
     private static CutlineException refusal(Type type, String text) {

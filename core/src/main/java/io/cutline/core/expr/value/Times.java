@@ -116,7 +116,7 @@ public final class Times {
     }
 
     private static CutlineException notTruncatable(Unit unit, Type type) {
-        return unit == Unit.WEEK || unit == Unit.TIMEZONE
+        return unit == Unit.WEEK || unit.isOfZone()
                 ? unit.unsupportedFor(type)
                 : ErrorCode.BAD_REQUEST.error("date_trunc does not recognize the unit ", unit);
     }

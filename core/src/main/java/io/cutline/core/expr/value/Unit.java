@@ -30,7 +30,9 @@ public enum Unit {
     ISOYEAR(0, 0, 0, "isoyear"),
     EPOCH(0, 0, 0, "epoch"),
     JULIAN(0, 0, 0, "julian j jd"),
-    TIMEZONE(0, 0, 0, "timezone timezone_hour timezone_minute");
+    TIMEZONE(0, 0, 0, "timezone"),
+    TIMEZONE_HOUR(0, 0, 0, "timezone_hour"),
+    TIMEZONE_MINUTE(0, 0, 0, "timezone_minute");
 
     private static final Map<String, Unit> BY_NAME = new HashMap<>();
 
@@ -60,6 +62,10 @@ public enum Unit {
 
     public static Unit named(String name) {
         return find(name).orElseThrow(() -> ErrorCode.BAD_REQUEST.error("unit \"", name, "\" not recognized"));
+    }
+
+    boolean isOfZone() {
+        return this == TIMEZONE || this == TIMEZONE_HOUR || this == TIMEZONE_MINUTE;
     }
 
     boolean hasLength() {

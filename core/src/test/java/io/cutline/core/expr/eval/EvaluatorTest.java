@@ -10,7 +10,9 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.typing.Instants;
 import io.cutline.core.expr.typing.Typing;
+import io.cutline.core.expr.value.Zone;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +27,7 @@ class EvaluatorTest {
     private static final Batch BATCH =
             new Batch(7, List.of(Vector.of(Type.INTEGER, Arrays.asList(2, 0, null, -3, 3, 0, 12))));
 
-    private final Typing typing = new Typing(List.of());
+    private final Typing typing = new Typing(List.of(), Zone.UTC, new Instants());
     private final Expr quotient = typing.operator("/", Typing.number("12"), N);
     private final Expr isZero = typing.operator("=", N, Typing.number("0"));
 
@@ -60,7 +62,7 @@ class EvaluatorTest {
 
     @Test
     void aBoundParameterLeavesTheColumnUncast() {
-        Typing withParam = new Typing(List.of(Type.NUMERIC));
+        Typing withParam = new Typing(List.of(Type.NUMERIC), Zone.UTC, new Instants());
         Expr condition = withParam.operator("<", withParam.param(0), N);
         Expr bound = Exprs.bind(condition, List.of(new Expr.Literal(Type.NUMERIC, new BigDecimal("2.5"))), 0);
 

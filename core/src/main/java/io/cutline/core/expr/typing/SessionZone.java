@@ -1,0 +1,80 @@
+package io.cutline.core.expr.typing;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.eval.Folding;
+import io.cutline.core.expr.value.Casts;
+import io.cutline.core.expr.value.TextFormat;
+import io.cutline.core.expr.value.Zone;
+import io.cutline.core.expr.value.Zones;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Writes the session's time zone into each call that depends on it, as a last argument. So an expression means the same on
+ * any node and in any cache. A call without that argument works in UTC.
+ */
+final class SessionZone {
+    private final Zone zone;
+    private final Instants instants;
+    private boolean used;
+
+    SessionZone(Zone zone, Instants instants) {
+        this.zone = zone;
+        this.instants = instants;
+    }
+
+    /** Whether any expression so far would be another in some other zone. */
+    boolean isUsed() {
+        return used;
+    }
+
+    /** As {@link Coercion#convert}, but in this zone. */
+    Expr convert(Expr expr, Type type) {
+        boolean depends = dependsOnZone(expr, type);
+        used |= depends;
+        if (!depends || zone.isUtc()) {
+            return Coercion.convert(expr, type);
+        } else if (expr.type() != Type.UNKNOWN) {
+            return Folding.foldRoot(Exprs.call(Op.CAST_IN_ZONE, type, expr, argument()));
+        }
+        return expr instanceof Expr.Literal literal && literal.value() instanceof String text
+                ? new Expr.Literal(type, TextFormat.parse(type, text, zone))
+                : Coercion.convert(expr, type);
+    }
+
+    private boolean dependsOnZone(Expr expr, Type type) {
+        return (expr.type() == Type.TIMESTAMPTZ) != (type == Type.TIMESTAMPTZ)
+                && Casts.exists(expr.type(), type)
+                && !instants.isInstant(expr);
+    }
+
+    /** Takes a call that one of the {@link Builtins} has just made. */
+    Expr applyTo(Expr expr) {
+        if (!(expr instanceof Expr.Call call)) {
+            return expr;
+        }
+        return switch (call.op()) {
+            case CAST -> convert(call.arg(0), call.type());
+            case ADD, SUBTRACT -> call.type() == Type.TIMESTAMPTZ ? withZone(call) : call;
+            case DATE_TRUNC, EXTRACT -> call.args().getLast().type() == Type.TIMESTAMPTZ ? withZone(call) : call;
+            default -> call;
+        };
+    }
+
+    private Expr withZone(Expr.Call call) {
+        used = true;
+        if (zone.isUtc()) {
+            return call;
+        }
+        List<Expr> args = new ArrayList<>(call.args());
+        args.add(argument());
+        return new Expr.Call(call.op(), call.type(), args);
+    }
+
+    private Expr argument() {
+        return new Expr.Literal(Type.TEXT, Zones.unambiguousName(zone));
+    }
+}

@@ -1,0 +1,61 @@
+# Time zones
+
+## The problem
+
+The only zone was UTC. `SET TIME ZONE` refused any other, but a zone sent at connection was dropped, because pgjdbc sends its
+JVM's unasked and refusing it would have locked most Java programs out. An outside check found the result: with
+`PGTZ=Europe/Berlin`, `'2001-01-01 12:00'::timestamptz` was noon in UTC, with no error.
+
+Doing just what PostgreSQL does would have been wrong too. A `date` field has the type `timestamp`, and PostgreSQL takes a
+`timestamp` for local time when it meets a `timestamptz`. So `at > now() - interval '1 hour'` would select other documents
+for a JVM in Berlin than for one in New York.
+
+The options below were weighed by reasoning. Only the chosen ones were built, and nothing here was timed.
+
+## How the zone reaches other nodes
+
+| option | for | against |
+| --- | --- | --- |
+| A field of each fragment, passed to the evaluator | one plan for all zones | every evaluator, shard filter and cache must remember it, and one that forgets is silently wrong |
+| A hidden parameter, as `now()` is | one plan for all zones | sessions in UTC pay for it too, and literals can no longer be read, and refused, while binding |
+| **A literal argument of each call that needs it** | the expression says all that it means, so the key of a kept answer, which is the encoded plan, needed no change | such a query has a plan for each zone, and a prepared statement is planned again after `SET TIME ZONE` |
+
+In UTC no argument is added, and the golden plans did not change. At first every plan's key held the zone, which failed the test that
+sessions share plans, since its two are in different zones. Now only a plan that used the zone has it in its key.
+
+## Which timestamps are UTC
+
+1. **All of them.** One line of code, but `localtimestamp = now()` is false in Berlin, and queries that name no index differ from PostgreSQL's.
+2. **Those whose expression reads a column.** Wrong for `VALUES`, and for a local time that passes through a subquery.
+3. **A type of its own for fields.** Exact, but every signature, vector and codec would gain a case for a fact that only the binder needs.
+4. **The binder follows where each `timestamp` came from** (`Instants`). Chosen. A column that it has not been told about counts as a field's.
+
+A field's cast to `timestamptz` is the same relabelling as before, so a comparison still reaches the shards as a range.
+
+## Parameters
+
+pgjdbc's `setTimestamp` sends `2024-07-01 14:00:00+02` with no type. Beside a field it is inferred to be a `timestamp`, and PostgreSQL
+drops the offset. That would select other documents in each zone.
+
+- Inferring `timestamptz` would mend that, but a parameter without an offset would then move with the session's zone, where the same literal does not.
+- Heeding the offset only for parameters that the client left untyped looked safest. But pgjdbc may declare the type that it was told by an earlier
+  Describe, so the meaning could change between runs.
+- **Chosen:** the type stays `timestamp`, and an offset counts if the parameter meets a field and has a time of day. `setDate` sends
+  `2024-07-01 +02`, which names a day. I expected a `LocalDateTime` to be sent with an offset too, which would have ruled this out. In 42.7.13 and 42.7.15 it is not. Older drivers were not checked.
+
+The price: `getTimestamp` without a calendar reads a field's digits as local time, and in PostgreSQL the dropped offset cancels
+that mistake when the value is sent back. Here it does not. No server can make both right while the type is `timestamp`, and we chose
+the instant. A quoted literal still drops its offset, as in PostgreSQL.
+
+## Details that are easy to get wrong
+
+- A skipped local time takes the offset from before the change, and a repeated one the offset from after it. `java.time` takes the earlier
+  offset for both, so `Zone` uses the JDK only to ask for the offset at an instant.
+- `CET` is a region with summer time in `SET TIME ZONE`, and a fixed offset in `AT TIME ZONE`. A session's is written `:CET` in expressions.
+- `SET TIME ZONE '+5'` is east, and `'+05:00'` is west.
+- The other settings sent at connection were already honoured or refused. But whatever in `options` was not `-c name=value` was skipped, such as `-e`, which puts the day first. It is now refused.
+
+## Evidence
+
+`TimeZonesTest`, the random calls in `America/St_Johns` and a test with psql were run against the build before this change, where 15 of 19
+tests in those classes failed. With it they found no difference from PostgreSQL 15.
