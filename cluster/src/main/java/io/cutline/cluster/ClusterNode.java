@@ -98,7 +98,7 @@ public final class ClusterNode implements AutoCloseable {
                 .baseUnit("bytes")
                 .register(meters);
         discovery.start(catalog::leader);
-        catalog.start(keeper::hasClosed);
+        catalog.start(keeper::hasClosed, health::watch);
     }
 
     private <T extends AutoCloseable> T own(T part) {

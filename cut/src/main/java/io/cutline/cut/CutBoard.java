@@ -133,11 +133,16 @@ final class CutBoard implements Cuts {
         for (Waiter waiter : waiting) {
             Optional<DatedCut> found = find(waiter);
             Optional<IndexInfo> damaged = withLostWrites(waiter.wanted().indices());
+            Optional<IndexInfo> deleted = deletedAmong(waiter.wanted().indices());
             if (found.isPresent()) {
                 Lease lease = new Lease(found.get());
                 if (!waiter.lease().complete(lease)) {
                     lease.close();
                 }
+            } else if (deleted.isPresent()) {
+                waiter.lease()
+                        .completeExceptionally(ErrorCode.CUT_UNAVAILABLE.error(
+                                "index [", deleted.get().name(), "] was deleted"));
             } else if (damaged.isPresent()) {
                 waiter.lease().completeExceptionally(lossIn(damaged.get()));
             } else if (now - waiter.sinceNanos() > patienceFor(waiter.wanted()).toNanos()) {
@@ -146,6 +151,15 @@ final class CutBoard implements Cuts {
                 waiters.add(waiter);
             }
         }
+    }
+
+    private Optional<IndexInfo> deletedAmong(List<IndexInfo> indices) {
+        return indices.stream()
+                .filter(index -> !catalog.state()
+                        .index(index.name())
+                        .map(IndexInfo::uuid)
+                        .equals(Optional.of(index.uuid())))
+                .findFirst();
     }
 
     private Duration patienceFor(Wanted wanted) {

@@ -115,6 +115,13 @@ class CutServiceTest {
     }
 
     @Test
+    void aQueryStopsWaitingForACutOfAnIndexThatIsDeleted() {
+        Cuts.Wanted wanted = world.wanted(true, "a", "b");
+        world.state = world.state.withoutIndex("b");
+        assertThatThrownBy(() -> acquire(wanted, Duration.ofSeconds(1))).hasMessageContaining("[b] was deleted");
+    }
+
+    @Test
     void aNewAssemblerForgetsAnIndexOnlyOnceItKnowsThatItIsGone() {
         UUID b = world.state.requireIndex("b").uuid();
         world.laggingStates.put("n1", world.state.withoutIndex("b"));

@@ -47,9 +47,6 @@ final class MetadataCalls {
     /** Answered when there is a state newer than the caller's, or after its hold. */
     static final Rpc<Poll, Answer> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, Answer.class);
 
-    /** A poll that another node passes on. It is answered at once, and is no heartbeat. */
-    static final Rpc<Poll, Answer> RENEW = Rpc.of("meta.renew", Rpc.Lane.CONTROL, Poll.class, Answer.class);
-
     /** Takes the caller's stamp. Answered at once, after a quorum has confirmed the leader. */
     static final Rpc<Stamp, News> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, News.class);
 

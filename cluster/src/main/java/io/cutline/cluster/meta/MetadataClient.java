@@ -39,10 +39,6 @@ public final class MetadataClient implements Catalog {
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
 
-    /** Any node passes this on to the leader that it knows, for a caller that cannot reach that leader. */
-    private static final Rpc<MetadataCalls.Poll, MetadataCalls.Answer> RELAY =
-            Rpc.of("meta.relay", Rpc.Lane.CONTROL, MetadataCalls.Poll.class, MetadataCalls.Answer.class);
-
     private record Edition(MetadataCalls.Stamp stamp, ClusterState state) {}
 
     private final NodeInfo self;
@@ -56,8 +52,7 @@ public final class MetadataClient implements Catalog {
     private volatile Edition edition = new Edition(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
-    private CompletableFuture<?> relayed = CompletableFuture.completedFuture(null);
-    private int nextRelay;
+    private volatile Consumer<String> watch = _ -> {};
     private int nextCandidate;
     private int misses;
     private int nameRefusals;
@@ -70,15 +65,14 @@ public final class MetadataClient implements Catalog {
         this.scheduler = scheduler;
         this.voters = voters;
         lease = new Lease(scheduler);
-        transport.serve(
-                RELAY,
-                (_, poll) -> leader.map(node -> transport.call(node, MetadataCalls.RENEW, poll, SYNC_TIMEOUT))
-                        .orElseGet(() -> CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error(
-                                "node ", self.name(), " knows no leader of the metadata"))));
     }
 
-    /** {@code hasClosed} says of a group that is being deleted whether this node has no copy of it open, and will open none. */
-    public void start(Predicate<UUID> hasClosed) {
+    /**
+     * @param hasClosed says of a group that is being deleted whether this node has no copy of it open, and will open none
+     * @param watch has a node's link watched, so that the transport goes round it if it is broken
+     */
+    public void start(Predicate<UUID> hasClosed, Consumer<String> watch) {
+        this.watch = watch;
         this.hasClosed = hasClosed;
         scheduler.execute(this::poll);
     }
@@ -190,9 +184,10 @@ public final class MetadataClient implements Catalog {
                 ? transport
                         .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
                         .thenAcceptAsync(news -> hear(base, news), scheduler)
-                : ask(node, MetadataCalls.POLL);
+                : ask(node);
         if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut()) {
-            renewThroughAnother(candidates);
+            // One broken link must not cost this node its lease.
+            candidates.forEach(watch);
         }
         heard.whenCompleteAsync(
                 (_, failure) -> {
@@ -207,7 +202,7 @@ public final class MetadataClient implements Catalog {
                 scheduler);
     }
 
-    private CompletableFuture<Void> ask(String node, Rpc<MetadataCalls.Poll, MetadataCalls.Answer> rpc) {
+    private CompletableFuture<Void> ask(String node) {
         Edition base = edition;
         Pace pace = Pace.of(base.state());
         Collection<Deletion> deletions = base.state().deletions().values();
@@ -220,7 +215,11 @@ public final class MetadataClient implements Catalog {
         Duration hold = lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
         return transport
-                .call(node, rpc, new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed), pace.silent())
+                .call(
+                        node,
+                        MetadataCalls.POLL,
+                        new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed),
+                        pace.silent())
                 .thenAcceptAsync(
                         answer -> {
                             hear(base, answer.news());
@@ -231,20 +230,6 @@ public final class MetadataClient implements Catalog {
                             }
                         },
                         scheduler);
-    }
-
-    /** One broken link must not cost this node its lease. A leader is in touch with a majority, so some voter can reach it. */
-    private void renewThroughAnother(List<String> candidates) {
-        if (relayed.isDone()) {
-            relayed = ask(candidates.get(Math.floorMod(nextRelay, candidates.size())), RELAY)
-                    .whenCompleteAsync(
-                            (_, failure) -> {
-                                if (failure != null) {
-                                    nextRelay++;
-                                }
-                            },
-                            scheduler);
-        }
     }
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */

@@ -104,12 +104,6 @@ final class MetadataLeader {
         return held.released().thenApply(_ -> answerTo(poll, now));
     }
 
-    CompletableFuture<MetadataCalls.Answer> renew(MetadataCalls.Poll poll) {
-        long now = scheduler.nanoTime();
-        grants.asked(poll.node().name(), poll.closed(), now);
-        return CompletableFuture.completedFuture(answerTo(poll, now));
-    }
-
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
         ClusterState state = copy.state();
         // A copy that leads alone from an old disk is its own quorum, but it is behind its callers.

@@ -37,7 +37,6 @@ public final class MetadataService implements Bulletin {
         this.rebuildAfter = rebuildAfter;
         this.random = random;
         serve(transport, MetadataCalls.POLL, MetadataLeader::poll);
-        serve(transport, MetadataCalls.RENEW, MetadataLeader::renew);
         serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);

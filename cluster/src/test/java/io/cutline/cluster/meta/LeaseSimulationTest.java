@@ -3,6 +3,8 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.relay.Detours;
+import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -120,13 +122,16 @@ class LeaseSimulationTest {
         private void start(String name, Path data) throws IOException {
             SimNode node = sim.start(name);
             node.clock().runAt(sim.random().nextDouble(0.98, 1.02));
+            PeerHealth health = new PeerHealth(node, node);
+            Detours detours =
+                    new Detours(node, node, health, () -> clients.get(name).state());
             MetadataService service =
-                    new MetadataService(node, new ModelHost(node, log), node, Duration.ofHours(1), sim.random());
+                    new MetadataService(detours, new ModelHost(node, log), node, Duration.ofHours(1), sim.random());
             if (VOTERS.contains(name)) {
                 service.open(data, METADATA, _ -> {});
             }
             NodeInfo info = new NodeInfo(name, name + ":9300", "", "", "", true, false);
-            MetadataClient client = new MetadataClient(info, node, node, () -> Optional.of(METADATA));
+            MetadataClient client = new MetadataClient(info, detours.withoutPings(), node, () -> Optional.of(METADATA));
             Set<UUID> mine = new HashSet<>();
             client.listen(state -> state.deletions()
                     .values()
@@ -134,7 +139,7 @@ class LeaseSimulationTest {
                             Duration.ofMillis(sim.random().nextInt(200)), () -> mine.add(deletion.index()))));
             closed.put(name, mine);
             clients.put(name, client);
-            client.start(mine::contains);
+            client.start(mine::contains, health::watch);
         }
 
         ClusterState agreed() {
