@@ -198,6 +198,20 @@ and 726 s. The later commit has everyone's changes, not only these.
 
 A node's peak memory rose from 3.0 to 3.3 GB. We did not find out which change did that.
 
+## Long IN lists
+
+The cap was checked only on a join's keys. An `IN` list in a scan's filter reached the shard whole: 100,000 values passed a cap of 3.
+A shard now counts the values of all `IN` lists within each conjunct, under `NOT` and `OR` too. The words of a `match` are not counted.
+
+The worker divides the filter before a shard sees it ([`CappedScan`](../join/src/main/java/io/cutline/join/worker/CappedScan.java)), so
+that samples, top-k scans and views get the same treatment without knowing of it.
+
+- The shortest long `column IN (...)` joins the pushed keys as one more list, in the same batches with the same cursors. Only one list can be
+  batched, and keys come first. Its values are made distinct by SQL's equality, or 0 and -0 in two batches would give a row twice.
+- Any other such list, or one that would take over 32 batches, goes as a Bloom filter, and the worker checks the hits. The 32 is a guess.
+- `NOT IN`, a list under `OR` and a list on an expression cannot be batched, since a row may pass in several batches. The worker evaluates
+  them. It then also takes the conjuncts that can fail, or `n NOT IN (0, ...) AND 10 / n > 1` would divide by zero.
+
 ## Tests
 
 `KeyExplosionTest` runs every kind of join, from either side, with string, 64-bit and composite keys, hot and repeated keys, both

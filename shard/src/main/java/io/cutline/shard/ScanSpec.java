@@ -3,6 +3,8 @@ package io.cutline.shard;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -11,7 +13,8 @@ import java.util.stream.IntStream;
  * Which rows and columns a scan wants.
  *
  * @param columns what {@code filter}, {@code terms} and {@code output} refer to, by position. A field that a document lacks is NULL
- * @param filter rows for which this is true
+ * @param filter rows for which this is true. None of its conjuncts has more {@linkplain #termsIn terms} than the index's
+ *     {@code max_terms_count}
  * @param terms and whose values are in every one of these lists
  * @param sieves and pass every one of these
  * @param since present for a scan of {@link #changes}
@@ -34,6 +37,27 @@ public record ScanSpec(
 
     public ScanSpec(List<Column> columns, Expr filter, List<Terms> terms, List<Integer> output) {
         this(columns, filter, terms, List.of(), output, Optional.empty());
+    }
+
+    /** How many terms a conjunct counts for: the values of all the IN lists within it. */
+    public static int termsIn(Expr conjunct) {
+        int terms = 0;
+        if (conjunct instanceof Expr.Call call) {
+            terms = call.op() == Op.IN ? call.args().size() - 1 : 0;
+            for (Expr arg : call.args()) {
+                terms += termsIn(arg);
+            }
+        }
+        return terms;
+    }
+
+    /** The most terms in any one list or conjunct, which is what {@code max_terms_count} caps. */
+    public int mostTerms() {
+        return IntStream.concat(
+                        terms.stream().mapToInt(list -> list.values().size()),
+                        Exprs.conjuncts(filter).stream().mapToInt(ScanSpec::termsIn))
+                .max()
+                .orElse(0);
     }
 
     public ScanSpec withTerms(List<Terms> others) {

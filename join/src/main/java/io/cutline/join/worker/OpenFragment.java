@@ -35,6 +35,7 @@ final class OpenFragment {
     private final Memory memory;
     private final ShardStore store;
     private final Optional<SortKey> firstSortKey;
+    private final CappedScan capped;
     private final List<ScanSpec.Terms> terms = new ArrayList<>();
     private final SequencedMap<Integer, Scanner> scanners = new LinkedHashMap<>();
     private final AtomicReference<Object> bound = new AtomicReference<>();
@@ -50,19 +51,31 @@ final class OpenFragment {
         this.memory = memory;
         this.store = store;
         firstSortKey = fragment.firstSortKey();
-        for (Fragment.KeyFilter filter : fragment.keys()) {
-            Vector values = fragment.tables().get(filter.table()).distinct(filter.key());
+        List<Vector> keys = fragment.keys().stream()
+                .map(filter -> fragment.tables().get(filter.table()).distinct(filter.key()))
+                .toList();
+        boolean mayBatch = fragment.goal() == Fragment.Goal.ROWS
+                && keys.stream()
+                        .allMatch(values -> values.size() <= fragment.target().maxTerms());
+        capped = CappedScan.of(fragment.target(), fragment.scan(), mayBatch);
+        for (int i = 0; i < keys.size(); i++) {
+            Fragment.KeyFilter filter = fragment.keys().get(i);
             Type type = fragment.scan().columns().get(filter.column()).type();
-            terms.add(new ScanSpec.Terms(filter.column(), narrow(values, type), joinsByPlace(filter)));
+            terms.add(new ScanSpec.Terms(filter.column(), narrow(keys.get(i), type), joinsByPlace(filter)));
         }
+        capped.batched().ifPresent(terms::add);
     }
 
-    /** Whether the first step is the join on these very keys, and they are text, which is dear to look up twice. */
+    /** Whether the first step is the join on these very keys, and they are text, which is dear to look up twice. The
+     * scan then gives places instead of the text, so nothing else may need that. */
     private boolean joinsByPlace(Fragment.KeyFilter filter) {
         Column column = fragment.scan().columns().get(filter.column());
         List<Integer> output = fragment.scan().output();
         return column.type() == Type.TEXT
                 && !column.equals(Column.ID)
+                && Exprs.columns(capped.check()).stream()
+                        .mapToObj(fragment.scan().columns()::get)
+                        .noneMatch(column::equals)
                 && fragment.steps().stream().findFirst().orElse(null) instanceof Step.Probe probe
                 && probe.table() == filter.table()
                 && probe.keys().equals(List.of(output.indexOf(filter.column())))
@@ -88,7 +101,7 @@ final class OpenFragment {
     }
 
     /** The join may compare a column after widening it. Keys that the column's own type cannot hold match nothing. */
-    private static Vector narrow(Vector values, Type type) {
+    static Vector narrow(Vector values, Type type) {
         if (values.type() == type) {
             return values;
         }
@@ -159,11 +172,10 @@ final class OpenFragment {
         if (!scanners.containsKey(batch)) {
             List<ScanSpec.Terms> lists =
                     terms.stream().map(list -> batchOf(list, batch)).toList();
-            ScanSpec spec = fragment.scan().withTerms(lists);
             if (scanners.size() == SCANNERS_KEPT) {
                 scanners.pollFirstEntry();
             }
-            scanners.put(batch, RoutedScanner.of(store, fragment.target(), spec));
+            scanners.put(batch, capped.scanner(store, lists));
         }
         return scanners.get(batch);
     }

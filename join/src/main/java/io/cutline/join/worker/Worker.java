@@ -64,7 +64,8 @@ public final class Worker implements AutoCloseable {
         try (Readers readers = sharedReaders.open(target, cursors)) {
             return readers.opened().isEmpty()
                     ? Sample.NONE
-                    : new Slice(readers.opened()).sample(store.scanner(target.index(), scan));
+                    : new Slice(readers.opened())
+                            .sample(CappedScan.of(target, scan, false).scanner(store, List.of()));
         }
     }
 

@@ -82,11 +82,10 @@ public final class LuceneShardStore implements ShardStore {
     public Scanner scanner(UUID index, ScanSpec spec) {
         scans.increment();
         int cap = maxTermsCounts.getOrDefault(index, Integer.MAX_VALUE);
-        for (ScanSpec.Terms terms : spec.terms()) {
-            if (terms.values().size() > cap) {
-                throw ErrorCode.TOO_MANY_TERMS.error(
-                        "a filter has ", terms.values().size(), " terms, and the index's max_terms_count is ", cap);
-            }
+        int terms = spec.mostTerms();
+        if (terms > cap) {
+            throw ErrorCode.TOO_MANY_TERMS.error(
+                    "a filter has ", terms, " terms, and the index's max_terms_count is ", cap);
         }
         if (spec.since().isPresent()) {
             return new ChangeScanner(

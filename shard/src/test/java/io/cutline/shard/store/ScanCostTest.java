@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,32 @@ class ScanCostTest {
                     .isInstanceOfSatisfying(
                             CutlineException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_TERMS));
         }
+    }
+
+    @Test
+    void aLongerListIsRefusedWhereverItStandsInTheFilter() throws IOException {
+        Expr longest = in(OneShard.MAX_TERMS);
+        Expr longer = in(OneShard.MAX_TERMS + 1);
+        Expr missing = Exprs.call(Op.IS_NULL, Type.BOOLEAN, OneShard.N);
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            assertThat(one.rows(OneShard.spec(Exprs.and(List.of(longest, Exprs.not(in(1))))), -1))
+                    .isEmpty();
+            for (Expr filter : List.of(
+                    longer, Exprs.not(longer), Exprs.or(List.of(missing, longer)), Exprs.or(List.of(longest, in(1))))) {
+                assertThatThrownBy(() -> one.store.scanner(OneShard.INDEX, OneShard.spec(filter)))
+                        .isInstanceOfSatisfying(
+                                CutlineException.class,
+                                e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_MANY_TERMS));
+            }
+        }
+    }
+
+    private static Expr in(int terms) {
+        Stream<Expr> values = LongStream.range(0, terms).mapToObj(n -> new Expr.Literal(Type.BIGINT, n));
+        return new Expr.Call(
+                Op.IN,
+                Type.BOOLEAN,
+                Stream.concat(Stream.of(OneShard.N), values).toList());
     }
 
     @Test
