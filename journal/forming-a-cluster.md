@@ -14,7 +14,7 @@ addresses, and the version of the state that it came from. The roster and the no
 about the cluster outside its Raft copies.
 
 - A node with no roster adopts one from its seeds.
-- A cluster is founded only when **every** seed has answered that it knows of none. The first seed by name founds it,
+- A cluster is founded only when an operator has asked for it, and **every** seed has answered that it knows of none. The first seed by name founds it,
   with the first three or five seeds as voters. A node knows itself among the seeds by a number drawn at start, so the
   spelling of its address does not matter.
 - A voter opens its metadata copy on the roster's word. A node opens or deletes a data copy only after a leader,
@@ -41,15 +41,38 @@ A list of one seed must work, so there the group does grow from one voter, and t
 
 **A wiped sole seed has nobody to ask.** So the metadata's leader greets the seeds five times a second, as does any node
 without a leader, and a sole seed listens for 1.5 s before it founds. That covers a seed wiped while any member runs.
-It cannot cover this: all nodes down, the only seed wiped, and that seed started first. From where it stands that *is*
-a first start. It founds a new cluster, and the other nodes exit with "the data folder belongs to cluster ...", their
-files untouched. The cure is to wipe the seed again and start it last. The prevention is three seeds.
+It could not cover this: all nodes down, the only seed wiped, and that seed started first. From where it stands that *is*
+a first start. It founded a new cluster and took writes, and the other nodes exited with "the data folder belongs to cluster ...".
+We first left that to a warning. [It is closed now](#founding-is-the-operators-act).
 What an old disk does in the same place is in [protocol-review.md](protocol-review.md#a-third-look).
 
 **A disk from the time when a group had one voter leads alone**, since the doubtful-copy rule has nobody to wait for.
 The same holds for an index that was created on one node. A copy therefore carries a mark, `alone`, which is removed
 once its log names a second voter. A marked copy of a group that has other members is set aside and rebuilt. With that
 check taken out, `FormingTest` counts 20 of its 40 acknowledged documents.
+
+## Founding is the operator's act
+
+We had written that no protocol can tell a wiped sole seed from a first start. That is true, and we drew the wrong conclusion from it:
+only the operator knows which it is, so the operator must say. `cutline admin init` does, once, to a running node.
+
+The request lives in that node's memory for as long as the caller waits, and travels in its greetings. The older rules all stay. The founder is
+still the first seed by name, whichever node was asked, so two requests at once found one cluster. Every seed must still answer, so
+a mistaken `init` on a wiped node does no harm while any seed has the cluster on its disk.
+
+| option, settled by argument | why not |
+| --- | --- |
+| A flag on `cutline node`, like Elasticsearch's `initial_master_nodes` | It stays in the unit file, and founds again on the day that the disk is replaced: the very case that we are closing. |
+| The flag, refused once the folder belongs to a cluster | That forces its removal only at the first restart, and the first restart may be the one with the new disk. It also makes an automatic restart fail. |
+| A command that marks the folder before the first start, like Kafka's `format` | A wipe does remove the mark. But a machine image or a disk snapshot taken after it keeps it. |
+| A request to the running node, like CockroachDB's `init` | Chosen. Nothing is left behind. It costs one more command, and a script that only starts nodes now waits. The log says why after 2 s. |
+
+`cluster start` sends the request itself, and notes in `cluster.json` that it has. So a first start that failed early can be repeated, and
+no later one founds anything. If every folder has been emptied it says so at once.
+
+`FormingTest.aSoleSeedWipedAfterAPowerCutFoundsNothing` failed before the change, with the seed in a cluster of its own.
+What remains: `init` on a wiped sole seed whose cluster is down does found a second cluster, as it was told to. And an *old* disk of a sole
+seed, from its time alone, still goes on alone.
 
 ## What went wrong
 

@@ -122,9 +122,9 @@ second bad disk. Keeping the damaged copy until a peer had caught up would narro
 
 ## Open
 
-- A sole seed with an empty disk, started while every other node is down, has exactly the inputs of a first start, and a first
-  start must found a cluster. One with a disk from its time alone has those of a one-node cluster's restart. No protocol can tell
-  them apart, so what it acknowledges then is lost. Nodes warn of a single seed, and [the manual](../docs/operations.md) says what to do.
+- A sole seed with a disk from its time alone, started while every other node is down, has exactly the inputs of a one-node
+  cluster's restart. No protocol can tell them apart, so what it acknowledges then is lost. (One with an empty disk used to found a
+  second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) Nodes warn of a single seed, and [the manual](../docs/operations.md) says what to do.
   Finding 15 was run with the others down. With the others running but cut off from the seed, it was not.
 - Two accepted losses of metadata, of which the second is on a copy that missed the first, skip to the same terms and cut ids.
 

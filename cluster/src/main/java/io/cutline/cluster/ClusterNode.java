@@ -29,6 +29,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -129,6 +130,11 @@ public final class ClusterNode implements AutoCloseable {
     /** Completes, with a message for the operator, if the node must exit: its folder is another cluster's, say. */
     public CompletableFuture<String> refused() {
         return discovery.refused().applyToEither(catalog.refused(), reason -> reason);
+    }
+
+    /** Founds a new cluster with the seeds, which no node does unasked. Fails if this node is already in one. */
+    public CompletableFuture<Void> found(Duration patience) {
+        return discovery.found(patience);
     }
 
     public Optional<UUID> clusterId() {

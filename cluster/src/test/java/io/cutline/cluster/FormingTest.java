@@ -4,6 +4,7 @@ import static io.cutline.cluster.TestCluster.PATIENCE;
 import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.GroupInfo;
@@ -11,6 +12,7 @@ import io.cutline.cluster.state.Health;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -86,6 +88,50 @@ class FormingTest {
             cluster.start(1, 2).awaitGreen();
             assertThat(cluster.node(0).clusterId()).isEqualTo(id);
             cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aSoleSeedWipedAfterAPowerCutFoundsNothing() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0, 1, 2)) {
+            eventually().until(() -> cluster.state().metadata().members().size() == 3);
+            cluster.awaitGreen();
+            cluster.createIndex("a", 2, 2);
+            cluster.write("a", 20);
+            cluster.assertNothingLost("a");
+            Optional<UUID> id = cluster.node(0).clusterId();
+            cluster.crash(0, 1, 2);
+            cluster.wipe(0);
+
+            cluster.start(0);
+            throughout().until(() -> cluster.node(0).clusterId().isEmpty());
+
+            cluster.start(1, 2).awaitGreen();
+            assertThat(cluster.node(0).clusterId()).isEqualTo(id);
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aRequestToFoundLapsesAndIsRefusedInACluster() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 2).start(0, 1)) {
+            cluster.awaitGreen();
+            assertThatThrownBy(cluster.node(1).found(PATIENCE)::join)
+                    .hasMessageContaining("already belongs to cluster");
+            cluster.crash(0, 1);
+            cluster.wipe(0);
+            cluster.wipe(1);
+
+            cluster.start(0);
+            assertThatThrownBy(cluster.node(0).found(Duration.ofSeconds(1))::join)
+                    .hasMessageContaining("Every seed must be up");
+            cluster.start(1);
+            throughout().until(() -> cluster.node(0).clusterId().isEmpty());
+
+            cluster.node(1).found(PATIENCE).join();
+            cluster.awaitGreen();
         }
     }
 

@@ -46,9 +46,10 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, ClusterNode> running = new ConcurrentHashMap<>();
     private final Map<String, Long> acknowledged = new HashMap<>();
     private List<String> seeds;
+    private boolean founded;
     private Duration rebuildAfter = Duration.ofMinutes(10);
 
-    /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. */
+    /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. When all first run, the cluster is founded. */
     TestCluster(Path root, int seeds) {
         this.root = root;
         seeds(seeds);
@@ -118,6 +119,10 @@ final class TestCluster implements AutoCloseable {
         NodeConfig config = new NodeConfig(
                 name, disk, bind, "127.0.0.1:" + port(node), "", "", "", seeds, rebuildAfter, Optional.empty());
         running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
+        if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {
+            founded = true;
+            node(node).found(PATIENCE);
+        }
         return node(node);
     }
 

@@ -173,7 +173,7 @@ public final class Node implements AutoCloseable {
     private Router routes(Optional<Security> security) {
         Router router = new Router();
         security.ifPresent(secured -> new UserEndpoints(secured.users(), cluster.admin()).addTo(router));
-        new ClusterEndpoints(config.name(), cluster::clusterId, cluster.admin()).addTo(router);
+        new ClusterEndpoints(config.name(), cluster::clusterId, cluster::found, cluster.admin()).addTo(router);
         new CatEndpoints(cluster.admin()).addTo(router);
         new IndexEndpoints(cluster.documents(), cluster.admin()).addTo(router);
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);

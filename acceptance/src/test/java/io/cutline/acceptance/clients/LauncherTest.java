@@ -66,6 +66,28 @@ class LauncherTest {
     }
 
     @Test
+    void aWipedNodeFoundsNothingUntilTheOperatorAsks() throws IOException {
+        String http = "--http=" + cluster.node(0).http();
+        assertThat(cutline("admin", "init", http).output()).contains("already belongs to cluster");
+        cluster.kill(0);
+        cluster.wipeDisk(0);
+        assertThat(cutline("cluster", "start", dir).output()).contains("every data folder", "is empty");
+
+        Path log = Files.writeString(cluster.dir().resolve("n0.log"), "");
+        cluster.startNode(0);
+        await().atMost(Duration.ofSeconds(30))
+                .untilAsserted(() -> assertThat(log)
+                        .content()
+                        .contains("cutline admin init --http " + cluster.node(0).http()));
+        await().during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(30))
+                .until(() -> rest.get("/").json().path("cluster_uuid").asText().equals("_na_"));
+
+        cutline("admin", "init", http).require();
+        cluster.awaitGreen();
+    }
+
+    @Test
     void theArchiveRunsWithoutSourcesOrMaven(@TempDir Path elsewhere) throws IOException {
         // Or the messages of a build would be mixed with the path.
         cutline("build").require();

@@ -163,6 +163,7 @@ class SecurityTest {
                 "DELETE /payroll",
                 "PUT /_nodes/n0/_drain",
                 "DELETE /_nodes/n0",
+                "POST /_cluster/_init",
                 "POST /_cluster/_accept_metadata_loss",
                 "GET /_security/user",
                 "PUT /_security/user/owner",

@@ -84,6 +84,8 @@ final class Victim implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> request("POST /_cluster/_init", new byte[0]), reply -> !reply.startsWith("HTTP/1.1 503"));
         INDICES.forEach(this::create);
     }
 

@@ -5,6 +5,8 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import java.io.IOException;
@@ -21,9 +23,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +45,8 @@ public final class Discovery implements AutoCloseable {
     private static final Duration ALONE_AFTER = Duration.ofMillis(1500);
 
     private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(10);
+    /** Sooner for a node with an empty folder, since an operator may have to act. */
+    private static final Duration FIRST_COMPLAINT_IF_EMPTY = Duration.ofSeconds(2);
     /** Of a long list of seeds only so many are greeted, except by a node that might be the founder. */
     private static final int FEW_SEEDS = 7;
 
@@ -59,6 +64,12 @@ public final class Discovery implements AutoCloseable {
     private final long startNanos = thread.nanoTime();
     private final Map<String, Hello> callers = new ConcurrentHashMap<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
+    private final CompletableFuture<Void> inCluster = new CompletableFuture<>();
+    /** Kept only in memory, so that no restart and no copy of a disk can found a cluster again. */
+    private final AtomicInteger requestsToFound = new AtomicInteger();
+    /** By address, for the seeds whose last greeting failed. */
+    private final Map<String, String> silentSeeds = new ConcurrentHashMap<>();
+
     private volatile Optional<Roster> roster;
     private volatile boolean checked;
     private volatile ClusterState lastState = ClusterState.EMPTY;
@@ -66,7 +77,7 @@ public final class Discovery implements AutoCloseable {
     private int nextSeed;
     private boolean metItsCluster;
     private volatile Set<String> justGreeted = Set.of();
-    private long complainedNanos = startNanos;
+    private long complainAtNanos;
     private boolean closed;
 
     public Discovery(NodeInfo self, List<String> seeds, NettyTransport transport, DataFolder folder)
@@ -76,6 +87,7 @@ public final class Discovery implements AutoCloseable {
         this.transport = transport;
         this.folder = folder;
         roster = folder.readRoster();
+        complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(known -> transport.joinCluster(known.cluster()));
         transport.serve(GREET, (_, caller) -> {
             callers.put(caller.address(), caller);
@@ -97,6 +109,34 @@ public final class Discovery implements AutoCloseable {
             }
             roundsAdrift = following ? 0 : roundsAdrift + 1;
         });
+    }
+
+    /**
+     * Lets the seeds found a cluster, for this long. Completes once this node is in a cluster, which is an existing one if
+     * it hears of any meanwhile.
+     */
+    public CompletableFuture<Void> found(Duration patience) {
+        Optional<Roster> known = roster;
+        if (known.isPresent()) {
+            return CompletableFuture.failedFuture(ErrorCode.BAD_REQUEST.error(
+                    "node ",
+                    self.name(),
+                    " already belongs to cluster ",
+                    known.get().cluster()));
+        }
+        requestsToFound.incrementAndGet();
+        return inCluster
+                .copy()
+                .orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((_, timeout) -> {
+                    requestsToFound.decrementAndGet();
+                    if (timeout != null) {
+                        throw ErrorCode.UNAVAILABLE.error(
+                                "no cluster was founded in time. Every seed must be up, and be in its own --seeds.",
+                                silence());
+                    }
+                    return null;
+                });
     }
 
     /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
@@ -149,8 +189,9 @@ public final class Discovery implements AutoCloseable {
             }
         }
         if (seeds.size() == 1 && lastState.nodes().size() < 2 && state.nodes().size() >= 2) {
-            LOG.warn("The cluster has several nodes and one seed. If that seed returns with an empty or old disk while "
-                    + "the rest are down, it will go on without them. Give it their addresses too, in --seeds");
+            LOG.warn(
+                    "The cluster has several nodes and one seed. If that seed returns with a disk from its time alone while "
+                            + "the rest are down, it will go on without them. Give it their addresses too, in --seeds");
         }
         lastState = state;
         thread.execute(() -> adopt(Roster.of(state)));
@@ -177,7 +218,7 @@ public final class Discovery implements AutoCloseable {
         Round round = new Round(hello(), answers, others);
         if (!joined) {
             round.refusal().ifPresent(refused::complete);
-            complainOfSilence(asked, answers);
+            complainOfWaiting();
         }
         if (!refused.isDone()) {
             actOn(round);
@@ -252,36 +293,60 @@ public final class Discovery implements AutoCloseable {
         transport.joinCluster(heard.cluster());
         heard.addresses().forEach(transport::learnIfUnknown);
         roster = Optional.of(heard);
+        inCluster.complete(null);
     }
 
     private List<Optional<Hello>> greet(List<String> addresses) {
-        List<CompletableFuture<Optional<Hello>>> answers = addresses.stream()
-                .map(address -> transport
-                        .callAddress(address, GREET, hello(), GREET_TIMEOUT)
-                        .thenApply(Optional::of)
-                        .exceptionally(_ -> Optional.empty()))
-                .toList();
+        List<CompletableFuture<Optional<Hello>>> answers =
+                addresses.stream().map(this::greet).toList();
         return answers.stream().map(CompletableFuture::join).toList();
     }
 
-    private void complainOfSilence(List<String> asked, List<Optional<Hello>> answers) {
-        if (thread.nanoTime() - complainedNanos > COMPLAIN_EVERY.toNanos()) {
-            complainedNanos = thread.nanoTime();
+    private CompletableFuture<Optional<Hello>> greet(String address) {
+        return transport.callAddress(address, GREET, hello(), GREET_TIMEOUT).handle((answer, failure) -> {
+            if (failure == null) {
+                silentSeeds.remove(address);
+            } else if (seeds.contains(address)) {
+                silentSeeds.put(
+                        address, String.valueOf(CutlineException.of(failure).getMessage()));
+            }
+            return Optional.ofNullable(answer);
+        });
+    }
+
+    private void complainOfWaiting() {
+        if (thread.nanoTime() - complainAtNanos < 0) {
+            return;
+        }
+        complainAtNanos = thread.nanoTime() + COMPLAIN_EVERY.toNanos();
+        if (roster.isEmpty()) {
             LOG.warn(
-                    "Still waiting for {}. Seeds that do not answer: {}",
-                    roster.map(known -> checked
-                                    ? "a leader among " + known.group().members()
-                                    : "every seed, since this disk may be from before the cluster grew")
-                            .orElse("a cluster, which is founded only when every seed answers"),
-                    IntStream.range(0, asked.size())
-                            .filter(i -> answers.get(i).isEmpty())
-                            .mapToObj(asked::get)
-                            .toList());
+                    "This node's data folder is empty, and it has heard of no cluster. If it belongs to one, start that cluster's "
+                            + "other nodes, and it will join them. Only if the cluster is new, start every seed and then run, "
+                            + "once: cutline admin init --http {}{}",
+                    self.http(),
+                    silence());
+        } else {
+            LOG.warn(
+                    "Still waiting for {}.{}",
+                    checked
+                            ? "a leader among " + roster.orElseThrow().group().members()
+                            : "every seed, since this disk may be from before the cluster grew",
+                    silence());
         }
     }
 
+    /** A line for each of the first few seeds that do not answer, with the reason. */
+    private String silence() {
+        return silentSeeds.values().stream()
+                .sorted()
+                .limit(FEW_SEEDS)
+                .map(reason -> "\n  " + reason)
+                .collect(Collectors.joining());
+    }
+
     private Hello hello() {
-        return new Hello(self.name(), process, self.transport(), roster);
+        return new Hello(self.name(), process, self.transport(), roster, requestsToFound.get() > 0);
     }
 
     @Override

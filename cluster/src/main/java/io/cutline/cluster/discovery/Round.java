@@ -58,11 +58,13 @@ record Round(Hello self, List<Optional<Hello>> seeds, List<Hello> others) {
     }
 
     /**
-     * The roster of a new cluster, if this node is the one to found it. Every seed must have answered and know of none: a silent
-     * seed might hold one. Of the seeds, the first by name founds, and the first few vote.
+     * The roster of a new cluster, if this node is the one to found it. An operator must have asked for one, since empty
+     * disks look the same in a new cluster and in one that lost them. Every seed must have answered and know of none: a silent seed
+     * might hold one. Of the seeds, the first by name founds, whichever node was asked, and the first few vote.
      */
     Optional<Roster> founding() {
-        if (cluster().isPresent() || !isSeed() || !everySeedAnswered()) {
+        boolean wanted = self.wantsFounding() || peers().anyMatch(Hello::wantsFounding);
+        if (!wanted || cluster().isPresent() || !isSeed() || !everySeedAnswered()) {
             return Optional.empty();
         }
         NavigableMap<String, String> founders = new TreeMap<>();

@@ -55,6 +55,12 @@ public final class DataFolder implements AutoCloseable {
         }
     }
 
+    /** Whether a node has kept any part of a cluster there. The folder may be in use, or missing. */
+    public static boolean holdsCopies(Path root) throws IOException {
+        Path groups = root.resolve("groups");
+        return Files.isDirectory(groups) && !children(groups).isEmpty();
+    }
+
     private static Lock lock(Path root) throws IOException {
         try (FSDirectory directory = FSDirectory.open(root)) {
             return directory.obtainLock("node.lock");
@@ -66,11 +72,12 @@ public final class DataFolder implements AutoCloseable {
     }
 
     private void claim() throws IOException {
+        // First, so that a folder of another format is refused as it was found.
+        Optional<Identity> identity = identity();
         for (String name : List.of("groups", "damaged", "trash")) {
             Files.createDirectories(root.resolve(name));
         }
         syncAncestors();
-        Optional<Identity> identity = identity();
         if (identity.isEmpty()) {
             if (!groups().isEmpty()) {
                 throw refusal("holds copies, but not the file that says whose they are");

@@ -56,6 +56,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     private void greet(Channel channel, Frame.Hello hello) {
         if (hello.version() != Frame.WIRE_VERSION) {
+            services.reportOtherVersion(hello);
             refuse(
                     channel,
                     "it speaks version %d of the protocol, not %d".formatted(Frame.WIRE_VERSION, hello.version()));

@@ -5,11 +5,13 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /** The calls that this node answers, and the cluster that it answers them for. */
 final class Services {
     private static final Logger LOG = LoggerFactory.getLogger(Services.class);
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
 
     record Service<Q, R>(Rpc<Q, R> rpc, Transport.Handler<Q, R> handler) {
         /** Never throws: a failure comes back in the future. */
@@ -39,6 +42,7 @@ final class Services {
     }
 
     private final Map<String, Service<?, ?>> byName = new ConcurrentHashMap<>();
+    private final AtomicLong reportAtNanos = new AtomicLong(System.nanoTime());
     private volatile Optional<UUID> cluster = Optional.empty();
 
     void add(Service<?, ?> service) {
@@ -55,6 +59,19 @@ final class Services {
 
     void joinCluster(UUID id) {
         cluster = Optional.of(id);
+    }
+
+    /** Not every time, since a node that is refused tries again several times a second. */
+    void reportOtherVersion(Frame.Hello hello) {
+        long now = System.nanoTime();
+        long due = reportAtNanos.get();
+        if (now - due >= 0 && reportAtNanos.compareAndSet(due, now + REPORT_EVERY.toNanos())) {
+            LOG.warn(
+                    "Refused node {}: it speaks version {} of the protocol, not {}. Run the same version of Cutline on every node",
+                    hello.from(),
+                    hello.version(),
+                    Frame.WIRE_VERSION);
+        }
     }
 
     boolean isForeign(Optional<UUID> callersCluster) {

@@ -55,8 +55,10 @@ public final class CheckedFile {
             throw new CorruptCopyException(file + " does not match its checksum", null);
         }
         if (version != FORMAT_VERSION) {
-            throw new IOException("%s has format %d, and this version of Cutline reads format %d"
-                    .formatted(file, version, FORMAT_VERSION));
+            throw new IOException(
+                    ("%s has format %d, and this version of Cutline reads only format %d. Nothing was changed. "
+                                    + "Run the version that wrote it; `cutline backup` there and `cutline restore` here move the indices")
+                            .formatted(file, version, FORMAT_VERSION));
         }
         try {
             return Optional.of(Codec.of(type).decode(body));

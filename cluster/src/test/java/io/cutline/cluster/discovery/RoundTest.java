@@ -18,8 +18,9 @@ class RoundTest {
 
     @Test
     void exactlyOneOfManySeedsFounds() {
-        List<Hello> seeds =
-                IntStream.range(0, 120).mapToObj(node -> blank("n" + node)).toList();
+        List<Hello> seeds = IntStream.range(0, 120)
+                .mapToObj(node -> node == 77 ? asked("n77") : blank("n" + node))
+                .toList();
         List<Roster> founded = seeds.stream()
                 .flatMap(self -> round(self, seeds.toArray(Hello[]::new)).founding().stream())
                 .toList();
@@ -30,13 +31,21 @@ class RoundTest {
 
     @Test
     void nobodyFoundsWhileASeedIsSilentOrAnyoneKnowsACluster() {
-        Hello a = blank("a");
+        Hello a = asked("a");
         assertThat(round(a, a, blank("b"), blank("c")).founding()).isPresent();
         assertThat(round(a, a, blank("b"), null).founding()).isEmpty();
         assertThat(round(a, a, blank("b"), member("c", OURS)).founding()).isEmpty();
         assertThat(new Round(a, List.of(Optional.of(a)), List.of(member("z", OURS))).founding())
                 .isEmpty();
         assertThat(round(a, blank("b")).founding()).as("not a seed").isEmpty();
+    }
+
+    @Test
+    void nobodyFoundsUnasked() {
+        Hello a = blank("a");
+        assertThat(round(a, a).founding()).isEmpty();
+        assertThat(round(a, a, blank("b"), blank("c")).founding()).isEmpty();
+        assertThat(round(a, a, blank("b"), asked("c")).founding()).isPresent();
     }
 
     @Test
@@ -56,11 +65,15 @@ class RoundTest {
     }
 
     private static Hello blank(String name) {
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.empty());
+        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.empty(), false);
+    }
+
+    private static Hello asked(String name) {
+        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.empty(), true);
     }
 
     private static Hello member(String name, UUID cluster) {
         Roster roster = new Roster(1, GroupInfo.unstarted(cluster, 0, 0, List.of(name)), Map.of());
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.of(roster));
+        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.of(roster), false);
     }
 }

@@ -109,6 +109,7 @@ public final class Rig implements AutoCloseable {
     }
 
     private List<Node> start(List<Integer> starting) {
+        boolean isNew = processes.isEmpty() && numbers().allMatch(node -> Files.notExists(data(node)));
         try {
             for (int node : starting) {
                 processes.put(node, command(node).start());
@@ -121,6 +122,9 @@ public final class Rig implements AutoCloseable {
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+        if (isNew) {
+            node(0).rest().post("/_cluster/_init", "").require();
         }
         return IntStream.range(0, processes.size()).mapToObj(this::node).toList();
     }

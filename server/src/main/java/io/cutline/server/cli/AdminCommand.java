@@ -1,6 +1,5 @@
 package io.cutline.server.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -19,6 +18,11 @@ final class AdminCommand {
             scope = CommandLine.ScopeType.INHERIT,
             description = "Any node that is up. Default: ${DEFAULT-VALUE}.")
     String http = "127.0.0.1:" + Layout.DEFAULT_HTTP_PORT;
+
+    @Command(name = "init", description = "Founds a new cluster. Run it once, against a seed, when every seed is up.")
+    void init() throws IOException {
+        call("POST", "/_cluster/_init");
+    }
 
     @Command(name = "drain", description = "Starts moving every copy off a node. /_cat/nodes shows how many are left.")
     void drain(@Parameters(paramLabel = "NODE") String node) throws IOException {
@@ -51,10 +55,7 @@ final class AdminCommand {
     }
 
     private void call(String method, String path) throws IOException {
-        JsonNode reply = new RestClient(http).call(method, path, Duration.ofMinutes(2));
-        if (reply.has("error")) {
-            throw new IOException(reply.at("/error/reason").asText());
-        }
+        new RestClient(http).require(method, path, Duration.ofMinutes(2));
         System.out.println("acknowledged");
     }
 

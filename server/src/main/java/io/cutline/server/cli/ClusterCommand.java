@@ -2,6 +2,7 @@ package io.cutline.server.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.disk.DataFolder;
 import io.cutline.server.cli.Layout.Member;
 import io.cutline.server.rest.TimeValue;
 import java.io.IOException;
@@ -62,7 +63,11 @@ final class ClusterCommand {
                     rebuild,
                     security == null
                             ? old.security()
-                            : security.toAbsolutePath().toString());
+                            : security.toAbsolutePath().toString(),
+                    old.unfounded());
+            if (!next.unfounded()) {
+                requireSomeData(next, folder);
+            }
             // Fails for want of a password now, and not after the nodes have started.
             next.login();
             List<Member> stopped = next.nodes().stream()
@@ -78,6 +83,10 @@ final class ClusterCommand {
             return next;
         });
         try {
+            if (layout.unfounded()) {
+                found(layout);
+                folder.update(() -> folder.read().founded());
+            }
             await(
                     layout.nodes(),
                     "join the cluster",
@@ -144,7 +153,33 @@ final class ClusterCommand {
                 basePort,
                 null,
                 TimeValue.format(NodeConfig.DEFAULT_REBUILD_AFTER),
-                null);
+                null,
+                true);
+    }
+
+    private static void found(Layout layout) throws IOException {
+        await(layout.nodes(), "listen", node -> layout.rest(node).poll("/").isPresent());
+        // An earlier start may have got this far before it was interrupted.
+        if (!holdsData(layout)) {
+            layout.rest(layout.nodes().getFirst()).require("POST", "/_cluster/_init?timeout=2m", PATIENCE);
+        }
+    }
+
+    /** Or the nodes would wait for one another for ever. */
+    private static void requireSomeData(Layout layout, ClusterFolder folder) throws IOException {
+        if (!holdsData(layout)) {
+            throw new IOException("every data folder of the cluster in " + folder.path()
+                    + " is empty. Put them back, or run `cluster stop` and delete that folder to begin a new cluster");
+        }
+    }
+
+    private static boolean holdsData(Layout layout) throws IOException {
+        for (Member node : layout.nodes()) {
+            if (DataFolder.holdsCopies(Path.of(node.data()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The file holds absolute paths, and the folder may have been moved or copied since. */

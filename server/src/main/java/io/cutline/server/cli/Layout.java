@@ -16,10 +16,17 @@ import java.util.function.IntFunction;
  * @param basePort null for the default ports
  * @param heap null to size it from the machine
  * @param security the folder that all its nodes are secured with, or null
+ * @param unfounded true until {@code cluster start} has founded the cluster, which it then never does again
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 record Layout(
-        List<Member> nodes, List<String> seeds, Integer basePort, String heap, String rebuildAfter, String security) {
+        List<Member> nodes,
+        List<String> seeds,
+        Integer basePort,
+        String heap,
+        String rebuildAfter,
+        String security,
+        boolean unfounded) {
     static final int DEFAULT_SQL_PORT = 5440;
     static final int DEFAULT_HTTP_PORT = 9240;
     private static final int DEFAULT_TRANSPORT_PORT = 9440;
@@ -73,6 +80,10 @@ record Layout(
         Map<String, Member> byName = new LinkedHashMap<>();
         nodes.forEach(node -> byName.put(node.name(), node));
         byName.put(member.name(), member);
-        return new Layout(List.copyOf(byName.values()), seeds, basePort, heap, rebuildAfter, security);
+        return new Layout(List.copyOf(byName.values()), seeds, basePort, heap, rebuildAfter, security, unfounded);
+    }
+
+    Layout founded() {
+        return new Layout(nodes, seeds, basePort, heap, rebuildAfter, security, false);
     }
 }

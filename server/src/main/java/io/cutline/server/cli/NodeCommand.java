@@ -19,7 +19,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Runs a node until it is told to stop. */
-@Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
+@Command(
+        name = "node",
+        description = "Runs one node in the foreground. A new cluster then needs `cutline admin init`, once.",
+        sortOptions = false)
 final class NodeCommand implements Callable<Integer> {
     private static final Duration MAX_SHUTDOWN = Duration.ofSeconds(15);
 

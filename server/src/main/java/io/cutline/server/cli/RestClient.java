@@ -41,6 +41,14 @@ record RestClient(String address, Optional<Login> login) {
         }
     }
 
+    /** Throws the node's reason if it answers with an error. */
+    void require(String method, String path, Duration timeout) throws IOException {
+        JsonNode reply = call(method, path, timeout);
+        if (reply.has("error")) {
+            throw new IOException(reply.at("/error/reason").asText());
+        }
+    }
+
     /** Empty if the node does not answer soon. */
     Optional<JsonNode> poll(String path) {
         try {

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The node's identity, the cluster's health, and upkeep of nodes. */
@@ -29,17 +30,24 @@ public final class ClusterEndpoints {
 
     private final String nodeName;
     private final Supplier<Optional<UUID>> clusterId;
+    private final Function<Duration, CompletableFuture<Void>> found;
     private final Admin admin;
 
-    public ClusterEndpoints(String nodeName, Supplier<Optional<UUID>> clusterId, Admin admin) {
+    public ClusterEndpoints(
+            String nodeName,
+            Supplier<Optional<UUID>> clusterId,
+            Function<Duration, CompletableFuture<Void>> found,
+            Admin admin) {
         this.nodeName = nodeName;
         this.clusterId = clusterId;
+        this.found = found;
         this.admin = admin;
     }
 
     public void addTo(Router router) {
         router.forAnyUser().add("GET", "/", request -> request.wantsPage() ? ConsoleEndpoints.PAGE : identity());
         router.forAnyUser().add("GET", "/_cluster/health", this::health, "wait_for_status");
+        router.add("POST", "/_cluster/_init", request -> done(found.apply(timeout(request))));
         router.add("POST", "/_cluster/_accept_metadata_loss", _ -> done(admin.acceptMetadataLoss()));
         router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));
         router.add("DELETE", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), false)));
@@ -68,8 +76,7 @@ public final class ClusterEndpoints {
     private Reply health(Request request) {
         Health.Status wanted =
                 request.param("wait_for_status").map(ClusterEndpoints::status).orElse(Health.Status.RED);
-        Duration timeout = TimeValue.parse("timeout", request.param("timeout").orElse("30s"));
-        Health health = admin.awaitHealth(wanted, timeout).join();
+        Health health = admin.awaitHealth(wanted, timeout(request)).join();
         boolean timedOut = !health.status().isAtLeast(wanted);
         long active = count(health, CopyState.STARTED) + count(health, CopyState.RELOCATING);
         ObjectNode json = Json.object()
@@ -102,6 +109,10 @@ public final class ClusterEndpoints {
             health.problems().forEach(json.putArray("problems")::add);
         }
         return Reply.of(timedOut ? 408 : 200, json);
+    }
+
+    private static Duration timeout(Request request) {
+        return TimeValue.parse("timeout", request.param("timeout").orElse("30s"));
     }
 
     private static Health.Status status(String name) {
