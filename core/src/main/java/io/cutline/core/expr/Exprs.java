@@ -1,7 +1,9 @@
 package io.cutline.core.expr;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.Tags;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,11 +30,12 @@ public final class Exprs {
 
     /** An expression that fails in this way on any row that reaches it. */
     public static Expr raising(CutlineException failure, Type type) {
-        return call(
-                Op.RAISE,
-                type,
-                new Expr.Literal(Type.TEXT, failure.code().name()),
-                new Expr.Literal(Type.TEXT, failure.getMessage()));
+        return call(Op.RAISE, type, errorCode(failure.code()), new Expr.Literal(Type.TEXT, failure.getMessage()));
+    }
+
+    /** The first argument of {@link Op#RAISE}. */
+    public static Expr errorCode(ErrorCode code) {
+        return new Expr.Literal(Type.INTEGER, (long) Tags.of(code));
     }
 
     /** The flat conjunction. Of no conditions it is TRUE. */

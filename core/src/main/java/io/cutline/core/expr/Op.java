@@ -59,7 +59,7 @@ public enum Op {
     /** A scalar subquery's count of rows, then its value. Gives the value, or an error for a count above one. */
     @Tag(22)
     ONLY_ROW,
-    /** The name of an error code, then a message. Raises that error. */
+    /** The tag of an error code, then a message. Raises that error. */
     @Tag(23)
     RAISE,
 

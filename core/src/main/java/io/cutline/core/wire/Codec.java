@@ -19,7 +19,7 @@ public interface Codec<T> {
 
     /** Throws now what the first use of this type's codec would, as for a missing tag. The types inside it are not checked. */
     static void check(Class<?> type) {
-        DerivedCodecs.check(type);
+        DerivedCodecs.derived(type);
     }
 
     default byte[] encode(T value) {

@@ -53,10 +53,10 @@ final class DerivedCodecs {
         return KNOWN.computeIfAbsent((Class<?>) type, Deferred::new);
     }
 
-    static void check(Class<?> type) {
-        if (of(type) instanceof Deferred deferred) {
-            deferred.derived();
-        }
+    /** As {@link #of}, but derived at once. */
+    static Codec<?> derived(Class<?> type) {
+        Codec<Object> codec = of(type);
+        return codec instanceof Deferred deferred ? deferred.derived() : codec;
     }
 
     /** Derives on first use, so that a type may contain itself. */

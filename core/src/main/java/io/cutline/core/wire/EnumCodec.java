@@ -28,6 +28,14 @@ final class EnumCodec<E extends Enum<E>> implements Codec<E> {
 
     @Override
     public E read(WireIn in) {
-        return type.cast(Tags.read(in, byTag, type));
+        return constant(in.readCount());
+    }
+
+    int tag(Enum<?> constant) {
+        return tags.get(type.cast(constant));
+    }
+
+    E constant(int tag) {
+        return type.cast(Tags.lookUp(tag, byTag, type));
     }
 }

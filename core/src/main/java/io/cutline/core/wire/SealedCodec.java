@@ -31,6 +31,6 @@ final class SealedCodec implements Codec<Object> {
 
     @Override
     public Object read(WireIn in) {
-        return Tags.read(in, byTag, type).codec().read(in);
+        return Tags.lookUp(in.readCount(), byTag, type).codec().read(in);
     }
 }

@@ -14,16 +14,18 @@ public final class Tags {
 
     private Tags() {}
 
-    /** The tag of one constant, for formats that are text. */
+    /** The tag of one constant, for keys and for formats that are not derived. */
     public static int of(Enum<?> constant) {
-        return new WireIn(DerivedCodecs.of(constant.getDeclaringClass()).encode(constant)).readCount();
+        return codec(constant.getDeclaringClass()).tag(constant);
     }
 
     /** The constant for which {@link #of} gave this tag. */
     public static <E extends Enum<E>> E constant(Class<E> type, int tag) {
-        WireOut out = new WireOut();
-        out.writeCount(tag);
-        return Codec.of(type).decode(out.toBytes());
+        return type.cast(codec(type).constant(tag));
+    }
+
+    private static EnumCodec<?> codec(Class<?> type) {
+        return (EnumCodec<?>) DerivedCodecs.derived(type);
     }
 
     /** The fields that hold an enum's constants, by tag. */
@@ -57,9 +59,8 @@ public final class Tags {
         return byTag;
     }
 
-    /** Reads a tag, and gives its entry of {@code byTag}, which is null where there is no such tag. */
-    static <T> T read(WireIn in, T[] byTag, Class<?> type) {
-        int tag = in.readCount();
+    /** The tag's entry of {@code byTag}, which is null where there is no such tag. */
+    static <T> T lookUp(int tag, T[] byTag, Class<?> type) {
         if (tag < 0 || tag >= byTag.length || byTag[tag] == null) {
             throw new IllegalArgumentException("this build knows no %s with tag %d: another build may have written it"
                     .formatted(type.getSimpleName(), tag));

@@ -28,11 +28,17 @@ public final class Dataset {
 
     /** Each has a stream of random numbers of its own for each id. */
     private enum Purpose {
-        WORD,
-        DOMAIN,
-        ORDER,
-        SUPPLIER,
-        BUYER
+        WORD(0),
+        DOMAIN(1),
+        ORDER(2),
+        SUPPLIER(3),
+        BUYER(4);
+
+        private final int stream;
+
+        Purpose(int stream) {
+            this.stream = stream;
+        }
     }
 
     private final Profile profile;
@@ -207,7 +213,7 @@ public final class Dataset {
 
     private RandomGenerator random(Purpose purpose, int id) {
         // Scrambled twice, or neighbouring seeds would give the same documents under shifted ids.
-        long start = new SplittableRandom(seed).nextLong() + ((long) purpose.ordinal() << Integer.SIZE) + id;
+        long start = new SplittableRandom(seed).nextLong() + ((long) purpose.stream << Integer.SIZE) + id;
         return new SplittableRandom(new SplittableRandom(start).nextLong());
     }
 }

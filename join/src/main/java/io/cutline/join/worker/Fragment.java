@@ -4,6 +4,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.Tags;
 import io.cutline.join.operator.JoinTable;
 import io.cutline.join.operator.Step;
 import io.cutline.shard.ScanSpec;
@@ -50,12 +51,12 @@ public record Fragment(
 
     /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
     public int shape() {
-        int shape = Objects.hash(goal.ordinal(), target.index(), scan.columns(), scan.output(), keys);
+        int shape = Objects.hash(Tags.of(goal), target.index(), scan.columns(), scan.output(), keys);
         for (JoinTable table : tables.values()) {
             shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
         }
         for (Step step : steps) {
-            shape = 31 * shape + step.getClass().getName().hashCode();
+            shape = 31 * shape + step.getClass().getAnnotation(Tag.class).value();
         }
         return shape;
     }

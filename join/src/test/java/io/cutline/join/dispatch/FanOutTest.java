@@ -90,7 +90,8 @@ class FanOutTest {
             case 0 -> scans.node(victim).crash();
             case 1 -> scans.node(victim).pause();
             case 2 -> scans.sim.network().block(victim, "coordinator");
-            case 3 -> scans.refusing.put(victim, ScanReply.Reason.values()[random.nextInt(3)]);
+            case 3 ->
+                scans.refusing.put(victim, List.of(ScanReply.Reason.values()).get(random.nextInt(3)));
             default -> scans.node("coordinator").pause();
         }
         long fromNanos = scans.sim.nowNanos();

@@ -95,13 +95,13 @@ final class MappingJson {
     }
 
     private static FieldType type(String field, String name) {
-        List<String> names =
-                Arrays.stream(FieldType.values()).map(MappingJson::name).toList();
+        List<FieldType> types = List.of(FieldType.values());
+        List<String> names = types.stream().map(MappingJson::name).toList();
         if (!names.contains(name)) {
             throw ErrorCode.BAD_DOCUMENT.error(
                     "field [", field, "] has type [", name, "], which is not one of ", names);
         }
-        return FieldType.values()[names.indexOf(name)];
+        return types.get(names.indexOf(name));
     }
 
     private static String name(FieldType type) {

@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.wire.Tags;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -17,7 +18,7 @@ public final class Wishes {
                 .map(field -> String.join(
                         " ",
                         URLEncoder.encode(field.column().name(), StandardCharsets.UTF_8),
-                        field.column().type().name(),
+                        String.valueOf(Tags.of(field.column().type())),
                         String.valueOf(field.wantsPostings()),
                         String.valueOf(field.column().fullText())))
                 .collect(Collectors.joining("\n"));
@@ -27,8 +28,10 @@ public final class Wishes {
     public static void renew(ColumnCache cache, UUID index, String wishes) {
         wishes.lines().map(line -> line.split(" ", -1)).forEach(wish -> {
             boolean fullText = wish.length > 3 && Boolean.parseBoolean(wish[3]);
-            Column column =
-                    new Column(URLDecoder.decode(wish[0], StandardCharsets.UTF_8), Type.valueOf(wish[1]), fullText);
+            Column column = new Column(
+                    URLDecoder.decode(wish[0], StandardCharsets.UTF_8),
+                    Tags.constant(Type.class, Integer.parseInt(wish[1])),
+                    fullText);
             SharedField field = cache.field(index, column);
             if (Boolean.parseBoolean(wish[2])) {
                 field.wantPostings();

@@ -100,7 +100,7 @@ final class CatalogBinder {
         Expr unknown = Exprs.call(
                 Op.RAISE,
                 Type.INTEGER,
-                new Expr.Literal(Type.TEXT, ErrorCode.INDEX_NOT_FOUND.name()),
+                Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
                 typing.function(
                         "concat",
                         List.of(Typing.string(cast.type() + " \""), name, Typing.string("\" does not exist"))));

@@ -5,6 +5,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.wire.Tags;
 import io.cutline.sql.algebra.Lists;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.parse.Token.Kind;
@@ -59,7 +60,7 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
     String key() {
         StringBuilder key = new StringBuilder(512).append(declared);
         for (Token token : tokens.subList(0, tokens.size() - 1)) {
-            key.append((char) ('a' + token.kind().ordinal()))
+            key.append((char) ('a' + Tags.of(token.kind())))
                     .append(token.text().length())
                     .append(':')
                     .append(token.text());

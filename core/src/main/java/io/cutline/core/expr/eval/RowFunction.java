@@ -9,6 +9,7 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.value.Casts;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.wire.Tags;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -34,7 +35,8 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body) implem
             case ONLY_ROW -> RowFunction::onlyRow;
             case RAISE ->
                 a -> {
-                    throw ErrorCode.valueOf(a.text(0)).error(a.text(1));
+                    throw Tags.constant(ErrorCode.class, ((Long) a.values()[0]).intValue())
+                            .error(a.text(1));
                 };
             case GREATEST -> a -> extreme(a, 1);
             case LEAST -> a -> extreme(a, -1);

@@ -23,7 +23,8 @@ public record Roles(LocalCluster cluster) {
         LEADER;
 
         static Aim byLot(RandomGenerator random) {
-            return values()[random.nextInt(LEADER.ordinal())];
+            List<Aim> drawn = List.of(SHARD_LEADER, METADATA_LEADER, ASSEMBLER, ANY_NODE);
+            return drawn.get(random.nextInt(drawn.size()));
         }
 
         @Override

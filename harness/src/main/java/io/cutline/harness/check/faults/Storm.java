@@ -35,8 +35,9 @@ record Storm(Rig rig, Notebook notebook, RandomGenerator random) {
     void rage(int drained, Duration length) {
         LocalCluster cluster = rig.cluster();
         String drain = "/_nodes/" + cluster.node(drained).name() + "/_drain";
+        List<Blow> blows = List.of(Blow.values());
         for (long end = notebook.now() + length.toNanos(); notebook.now() < end; pause()) {
-            strike(Blow.values()[random.nextInt(Blow.values().length)], drain);
+            strike(blows.get(random.nextInt(blows.size())), drain);
         }
         rig.links().heal();
         cluster.nodes().forEach(node -> awaitGreenButForNewIndices(node.rest()));

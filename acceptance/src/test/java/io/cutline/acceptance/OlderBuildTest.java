@@ -1,0 +1,176 @@
+package io.cutline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** This build beside the last one whose wire and disk versions were 3, which encoded enums by their order. */
+class OlderBuildTest {
+    private static final String OLDER_COMMIT = "c8af770";
+    private static final Path HOME = Path.of(System.getProperty("cutline.home"));
+
+    @TempDir
+    Path dir;
+
+    /** The archive is the folder of a node of that commit, which was given one document and stopped. */
+    @Test
+    void aFolderOfTheOlderBuildIsRefusedUntouched() throws Exception {
+        Path data = dir.resolve("data");
+        try (InputStream archive = getClass().getResourceAsStream("/data-folder-of-format-3.zip");
+                ZipInputStream zip = new ZipInputStream(archive)) {
+            for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
+                Path file = data.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip, file);
+            }
+        }
+        assertRefusedUntouched(HOME, data, "has format 3, and this version of Cutline reads only format");
+    }
+
+    @Test
+    void nodesAndFoldersOfTheTwoBuildsRefuseEachOtherAndABackupCrosses() throws Exception {
+        Path older = olderBuild();
+        try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
+            // A cluster's ports begin with its first node's SQL port, three for each node, and it has ten.
+            int port = Integer.parseInt(cluster.node(0).sql().split(":")[1]) + 3;
+            Path oldCluster = dir.resolve("older");
+            String[] ofOldNode = {"--sql=127.0.0.1:" + port, "--http=127.0.0.1:" + (port + 1)};
+            String backup = dir.resolve("backup").toString();
+
+            try (Program _ = start(node(older, dir.resolve("old-guest"), port - 1, port + 3))) {
+                awaitLine(cluster.dir().resolve("n0.log"), "Refused node guest: it speaks version 3 of the protocol");
+                assertThat(cluster.rest(0).get("/_cat/nodes?h=name").body()).isEqualTo("n0\n");
+            }
+
+            require(cutline(
+                    older,
+                    "cluster",
+                    "start",
+                    "--nodes=1",
+                    "--heap=512m",
+                    "--dir=" + oldCluster,
+                    "--base-port=" + port));
+            try {
+                try (Program guest = start(node(HOME, dir.resolve("new-guest"), port + 2, port + 3))) {
+                    guest.awaitOutput("it speaks version 3 of the protocol, not");
+                }
+                RestClient old = new RestClient("127.0.0.1:" + (port + 1));
+                assertThat(old.get("/_cat/nodes?h=name").body()).isEqualTo("n0\n");
+                old.put("/kept", "{\"mappings\": {\"properties\": {\"word\": {\"type\": \"keyword\"}}}}")
+                        .require();
+                old.put("/kept/_doc/1", "{\"word\": \"Harbor\"}").require();
+                require(cutline(older, "backup", ofOldNode[0], ofOldNode[1], backup, "kept"));
+            } finally {
+                require(cutline(older, "cluster", "stop", "--dir=" + oldCluster));
+            }
+            assertRefusedUntouched(HOME, oldCluster.resolve("n0"), "has format 3");
+
+            require(cutline(
+                    HOME,
+                    "restore",
+                    "--sql=" + cluster.node(0).sql(),
+                    "--http=" + cluster.node(0).http(),
+                    backup));
+            assertThat(cluster.rest(0)
+                            .sql("SELECT lower(word) FROM kept")
+                            .require()
+                            .get("rows"))
+                    .hasToString("[[\"harbor\"]]");
+
+            cluster.kill(0);
+            assertRefusedUntouched(older, Path.of(cluster.node(0).data()), "this version of Cutline reads format 3");
+        }
+    }
+
+    private void assertRefusedUntouched(Path home, Path data, String message) throws Exception {
+        Map<Path, String> before = contents(data);
+        try (Program node = start(cutline(home, "node", "--name=n0", "--data=" + data, "--seeds=127.0.0.1:1"))) {
+            node.awaitOutput(message);
+            assertThat(node.awaitExit()).isEqualTo(1);
+        }
+        assertThat(contents(data)).hasSizeGreaterThan(10).isEqualTo(before);
+    }
+
+    private static Map<Path, String> contents(Path folder) throws IOException {
+        Map<Path, String> contents = new TreeMap<>();
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.toList()) {
+                int hash = Files.isDirectory(path) ? 0 : Arrays.hashCode(Files.readAllBytes(path));
+                contents.put(path, Files.getLastModifiedTime(path) + " " + hash);
+            }
+        }
+        return contents;
+    }
+
+    /** Taken from the history once, and kept with the launcher's builds. */
+    private Path olderBuild() throws Exception {
+        Path home = HOME.resolve("build/commit-" + OLDER_COMMIT);
+        if (Files.notExists(home)) {
+            String sources = dir.resolve("sources.tar").toString();
+            try (Program git =
+                    start(List.of("env", "git", "-C", HOME.toString(), "archive", "-o", sources, OLDER_COMMIT))) {
+                assumeTrue(git.awaitExit() == 0, "this needs git, and a clone whose history has " + OLDER_COMMIT);
+            }
+            Path draft = Files.createTempDirectory(Files.createDirectories(home.getParent()), "unpacking-");
+            require(List.of("tar", "xf", sources, "-C", draft.toString()));
+            Files.move(draft, home);
+        }
+        require(cutline(home, "build"));
+        return home;
+    }
+
+    /** A node whose one seed is at {@code seedPort}, and which has three ports from {@code ownPort}. */
+    private static List<String> node(Path home, Path data, int seedPort, int ownPort) {
+        return cutline(
+                home,
+                "node",
+                "--name=guest",
+                "--data=" + data,
+                "--seeds=127.0.0.1:" + seedPort,
+                "--transport-port=" + ownPort,
+                "--http-port=" + (ownPort + 1),
+                "--sql-port=" + (ownPort + 2));
+    }
+
+    private static List<String> cutline(Path home, String... arguments) {
+        return Stream.concat(
+                        Stream.of(
+                                "env",
+                                "CUTLINE_HEAP=512m",
+                                home.resolve("bin/cutline").toString()),
+                        Stream.of(arguments))
+                .toList();
+    }
+
+    private Program start(List<String> command) throws IOException {
+        return new Program(command, Files.createTempDirectory(dir, "run-"));
+    }
+
+    private void require(List<String> command) throws Exception {
+        try (Program program = start(command)) {
+            assertThat(program.awaitExit()).as(program::output).isZero();
+        }
+    }
+
+    private static void awaitLine(Path log, String text) {
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(log).content().contains(text));
+    }
+}
