@@ -190,6 +190,13 @@ public final class LocalCluster implements AutoCloseable {
         down.remove(node);
     }
 
+    /** Lets a paused node run for a moment. In one command, since starting a second takes longer than the moment. */
+    public void resumeFor(int node, Duration moment) {
+        long pid = node(node).pid();
+        processes.run(
+                "sh", "-c", "kill -CONT %d; sleep %s; kill -STOP %d".formatted(pid, moment.toMillis() / 1e3, pid));
+    }
+
     /** Starts a killed node on whatever its folder holds. Returns once it listens, maybe before it has caught up. */
     public void startNode(int node) {
         if (options.starter.isPresent()) {

@@ -130,14 +130,14 @@ final class Stories {
 
     /** The node is stopped over and over. The moments for which it runs in between grow longer. */
     private void stutter(int victim, Duration stop) {
+        cluster.pause(victim);
         for (Duration run : STUTTER_RUNS) {
             for (long end = notebook.now() + length.toNanos() / STUTTER_RUNS.size(); notebook.now() < end; ) {
-                cluster.pause(victim);
                 notebook.sleep(stop);
-                cluster.resume(victim);
-                notebook.sleep(run);
+                cluster.resumeFor(victim, run);
             }
         }
+        cluster.resume(victim);
     }
 
     /** The victim may be either end, and only its own clients are excused. */
