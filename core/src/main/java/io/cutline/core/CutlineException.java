@@ -32,6 +32,8 @@ public class CutlineException extends RuntimeException {
         return switch (cause) {
             case CutlineException coded -> coded;
             case CancellationException _ -> new CutlineException(ErrorCode.CANCELLED, "cancelled", cause);
+            // The library throws this for an array that no heap could hold. It would do so on any other node too.
+            case OutOfMemoryError _ -> new CutlineException(ErrorCode.OUT_OF_MEMORY, cause.toString(), cause);
             default -> new CutlineException(ErrorCode.INTERNAL, cause.toString(), cause);
         };
     }

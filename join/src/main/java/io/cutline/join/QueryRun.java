@@ -27,7 +27,7 @@ final class QueryRun implements Execution {
     private final Place place;
     private final Function<Subqueries, Strategy> planner;
     private final Control control = new Control();
-    private final Handoff handoff = new Handoff();
+    private final Handoff handoff;
     private volatile Attempt attempt;
     private boolean started;
     private boolean answering;
@@ -39,6 +39,7 @@ final class QueryRun implements Execution {
         this.query = query;
         this.place = place;
         this.planner = planner;
+        handoff = new Handoff(coordinator.accounts().get());
         attempt = new Attempt(Stats.NONE);
     }
 

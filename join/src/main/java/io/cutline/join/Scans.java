@@ -59,18 +59,20 @@ final class Scans implements Planner.Counts {
     private final Engine.Query query;
     private final Control control;
     private final Memory memory;
+    private final boolean frugal;
     private final long mostBytesSent;
     private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private volatile boolean windingDown;
     private volatile List<Cursor> unread = List.of();
 
-    /** @param frugal whether to send workers no table and no list of keys, but only filters */
+    /** @param frugal whether to send workers no table and no list of keys, but only filters, and have them make no text */
     Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory, boolean frugal) {
         this.coordinator = coordinator;
         this.query = query;
         this.control = control;
         this.memory = memory;
+        this.frugal = frugal;
         mostBytesSent =
                 frugal ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
     }
@@ -78,7 +80,7 @@ final class Scans implements Planner.Counts {
     /** @param subresults as in {@link Binding} */
     Strategy plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
         boolean alwaysFilter = query.keyTravel() == Engine.KeyTravel.FILTER;
-        return Planner.plan(plan, new Binding(query.params(), nowMicros, subresults), this, alwaysFilter);
+        return Planner.plan(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
     }
 
     /** Counts on this node's own copies, which takes no round trip. A node that has none uses its excerpts, or asks. */
@@ -124,19 +126,19 @@ final class Scans implements Planner.Counts {
         long mostBytes = resumable ? 0 : mostBytesSent;
         IntPredicate sendable =
                 table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytes;
-        IntPredicate hasHotKey =
-                table -> tables.apply(table).rowsOfEachKey().anyMatch(rows -> rows > MOST_MATCHES_SENT);
+        IntPredicate hasHotKey = table -> tables.apply(table).rowsOfEachKey().anyMatch(rows -> rows > MOST_MATCHES_SENT)
+                || tables.apply(table).hasWideValue();
         var choice = new KeyChoice(
                 scan,
                 context.tables(),
                 query.keyTravel(),
                 spec -> estimate(scan.index(), spec).rows());
         SentKeys keys = choice.choose(
-                Split.of(steps, sendable, hasHotKey).joinedOnWorkers(),
+                split(steps, sendable, hasHotKey).joinedOnWorkers(),
                 index.settings().maxTermsCount(),
                 mostBytes);
         addSpilledKeys(scan, context, keys);
-        Split split = Split.of(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
+        Split split = split(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(
@@ -161,6 +163,11 @@ final class Scans implements Planner.Counts {
             unread = pages.fanOut().unread();
         }
         sink.finish();
+    }
+
+    private Split split(List<Step> steps, IntPredicate sendable, IntPredicate hasHotKey) {
+        Split split = Split.of(steps, sendable, hasHotKey);
+        return frugal ? split.withTextMadeOnCoordinator(steps) : split;
     }
 
     /** From any thread: makes a scan of a {@link Flow.Rest} end soon, with every row that it has read handed on. */
@@ -202,7 +209,7 @@ final class Scans implements Planner.Counts {
     }
 
     private Pages open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
-        Packed packed = Packed.of(Codec.of(Fragment.class), fragment);
+        Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
         held.add(packed.size());
         var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
         return new Pages(coordinator, control, job, held);
@@ -220,6 +227,7 @@ final class Scans implements Planner.Counts {
     }
 
     static boolean feed(Packed packed, Sink sink, Memory decoded) {
+        decoded.set(2L * packed.encodedSize());
         List<Batch> page = packed.unpack(ScanReply.Rows.class).batches();
         decoded.set(page.stream().mapToLong(Batch::sizeInBytes).sum());
         for (Batch rows : page) {

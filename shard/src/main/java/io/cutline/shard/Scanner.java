@@ -2,6 +2,7 @@ package io.cutline.shard;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
 import java.util.List;
 import java.util.Optional;
 
@@ -15,7 +16,15 @@ public interface Scanner {
      */
     long scan(ShardReader reader, long afterSeqNo, Pages sink);
 
-    interface Pages {
+    /** Whoever takes a scan's rows pays for reading and filtering them. */
+    interface Payer {
+        /** Asked once for each use, on the scan's thread. The scan may end with charges left on it. */
+        default MemoryAccount memory() {
+            return MemoryAccount.small();
+        }
+    }
+
+    interface Pages extends Payer {
         /** Takes the next rows, which end at {@code throughSeqNo}, and says whether to go on. */
         boolean accept(Batch rows, long throughSeqNo);
     }
@@ -28,13 +37,28 @@ public interface Scanner {
      */
     long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink);
 
-    interface Rows {
+    interface Rows extends Payer {
         /** Takes more rows, and says whether to go on. */
         boolean accept(Batch rows);
 
         /** The worst value of the sort column that is still wanted, ties included. Null while every row is. */
         default Object bound() {
             return null;
+        }
+
+        /** For a scan in order, of which it wants only the rows. */
+        default Pages asPages() {
+            return new Pages() {
+                @Override
+                public boolean accept(Batch rows, long throughSeqNo) {
+                    return Rows.this.accept(rows);
+                }
+
+                @Override
+                public MemoryAccount memory() {
+                    return Rows.this.memory();
+                }
+            };
         }
     }
 

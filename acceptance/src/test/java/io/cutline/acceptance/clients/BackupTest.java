@@ -117,6 +117,22 @@ class BackupTest {
 
     /** Each chain writes its next number to one index, and then to the other, so a cut has them equal or one apart. */
     @Test
+    void documentsThatTogetherOutgrowTheToolsHeapAreCopied() throws IOException {
+        rest.put("/heavy", "{\"settings\": {\"number_of_shards\": 1, \"number_of_replicas\": 0}}")
+                .require();
+        for (int n = 0; n < 150; n++) {
+            rest.put("/heavy/_doc/" + n, "{\"body\": \"" + "ab\\t".repeat(250_000) + "\"}")
+                    .require();
+        }
+        Map<String, String> smallHeap = Map.of("CUTLINE_TOOL_OPTS", "-Xmx128m");
+
+        run(smallHeap, cluster, "backup", "heavy").require();
+        rest.delete("/heavy").require();
+
+        assertThat(run(smallHeap, fresh, "restore").require()).contains("heavy: 150 documents, equal to the backup");
+    }
+
+    @Test
     void aBackupUnderWritesIsNotTorn() throws IOException {
         for (String index : List.of("/causes", "/effects")) {
             rest.put(index, """
@@ -206,12 +222,17 @@ class BackupTest {
     }
 
     private Program run(LocalCluster on, String command, String... indices) throws IOException {
+        return run(Map.of(), on, command, indices);
+    }
+
+    private Program run(Map<String, String> environment, LocalCluster on, String command, String... indices)
+            throws IOException {
         Stream<String> start = Stream.of(
                 Program.HOME.resolve("bin/cutline").toString(),
                 command,
                 "--http=" + on.node(0).http(),
                 "--sql=" + on.node(0).sql(),
                 dir.resolve("backup").toString());
-        return Program.run(Map.of(), Stream.concat(start, Stream.of(indices)).toArray(String[]::new));
+        return Program.run(environment, Stream.concat(start, Stream.of(indices)).toArray(String[]::new));
     }
 }

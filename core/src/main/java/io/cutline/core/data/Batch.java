@@ -1,12 +1,22 @@
 package io.cutline.core.data;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Rows, held by column. The count is explicit because {@code count(*)} needs no column. */
 public record Batch(int rows, List<Vector> columns) {
     /** The size that producers aim for: enough to hide the cost of a call, and few enough to stay in cache. */
     public static final int TARGET_ROWS = 4096;
+
+    /** Whoever reads or makes values ends a batch at about this size, however few its rows. One row may be far larger. */
+    public static final int TARGET_BYTES = 2 << 20;
+
+    /** The rows to aim for in a batch of this many columns. */
+    public static int targetRows(int columns) {
+        return Math.clamp(TARGET_BYTES / Long.BYTES / Math.max(1, columns), 1, TARGET_ROWS);
+    }
 
     public Batch {
         columns = List.copyOf(columns);
@@ -28,6 +38,39 @@ public record Batch(int rows, List<Vector> columns) {
             gathered.add(column.gather(picked, count));
         }
         return new Batch(count, gathered);
+    }
+
+    public Batch slice(int from, int to) {
+        return to - from == rows ? this : gather(IntStream.range(from, to).toArray(), to - from);
+    }
+
+    /**
+     * The rows in order, in batches that each have at most this size, or else one row. Many rows may share a wide value, which costs
+     * nothing until they are written out or counted one by one. Whoever does that splits them first.
+     */
+    public List<Batch> split(long mostBytes) {
+        long bytes = sizeInBytes();
+        if (rows <= 1 || bytes <= mostBytes) {
+            return List.of(this);
+        }
+        long[] widths = new long[rows];
+        for (Vector column : columns) {
+            if (column instanceof ObjectVector(var _, Object[] values)) {
+                for (int row = 0; row < rows; row++) {
+                    widths[row] += ObjectVector.widthOf(values[row]);
+                }
+            }
+        }
+        long leastPerRow = (bytes - Arrays.stream(widths).sum()) / rows;
+        List<Batch> pieces = new ArrayList<>();
+        for (int from = 0, to; from < rows; from = to) {
+            long taken = leastPerRow + widths[from];
+            for (to = from + 1; to < rows && taken + leastPerRow + widths[to] <= mostBytes; to++) {
+                taken += leastPerRow + widths[to];
+            }
+            pieces.add(slice(from, to));
+        }
+        return pieces;
     }
 
     /** One row, boxed. For tests and small results. */

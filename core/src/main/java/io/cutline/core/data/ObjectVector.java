@@ -1,5 +1,7 @@
 package io.cutline.core.data;
 
+import java.math.BigDecimal;
+
 /**
  * Text, numerics and intervals. A NULL row holds null.
  *
@@ -34,10 +36,16 @@ public record ObjectVector(Type type, Object[] values) implements Vector {
     public long sizeInBytes() {
         long bytes = 64 + 52L * values.length;
         for (Object value : values) {
-            if (value instanceof String text) {
-                bytes += 2L * text.length();
-            }
+            bytes += widthOf(value);
         }
         return bytes;
+    }
+
+    /** What a boxed value takes beyond the least that any takes, in memory or written out. It errs high. */
+    public static long widthOf(Object value) {
+        if (value instanceof String text) {
+            return 2L * text.length();
+        }
+        return value instanceof BigDecimal number ? Math.max(number.precision(), number.scale()) : 0;
     }
 }

@@ -43,7 +43,8 @@ final class TextCodec {
         for (int row = from; row < to; row++) {
             length += values[row] instanceof String text ? text.length() : 0;
         }
-        return Math.toIntExact(length);
+        // Wide values may well be repeats, which need no room.
+        return (int) Math.min(length, Batch.TARGET_BYTES);
     }
 
     static Object[] read(WireIn in, int size) {

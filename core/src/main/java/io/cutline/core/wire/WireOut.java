@@ -3,11 +3,22 @@ package io.cutline.core.wire;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** A growing buffer of encoded values, which {@link WireIn} reads back. Integers take fewer bytes when small. */
 public final class WireOut {
     private byte[] bytes = new byte[256];
     private int size;
+    private final LongConsumer beforeGrowing;
+
+    public WireOut() {
+        this(_ -> {});
+    }
+
+    /** @param beforeGrowing is told each new capacity, and may throw */
+    public WireOut(LongConsumer beforeGrowing) {
+        this.beforeGrowing = beforeGrowing;
+    }
 
     public void writeBoolean(boolean value) {
         makeRoom(1);
@@ -66,7 +77,9 @@ public final class WireOut {
     /** Writing does this by itself. */
     public void makeRoom(int more) {
         if (bytes.length - size < more) {
-            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, more), bytes.length * 2));
+            int capacity = Math.max(Math.addExact(size, more), bytes.length * 2);
+            beforeGrowing.accept(capacity);
+            bytes = Arrays.copyOf(bytes, capacity);
         }
     }
 }

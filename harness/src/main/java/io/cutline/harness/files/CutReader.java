@@ -5,6 +5,7 @@ import io.cutline.harness.client.Cut;
 import io.cutline.harness.client.Json;
 import io.cutline.harness.client.Node;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,13 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Reads whole indices at one cut. It does so in one statement, which keeps its cut for as long as it runs, where a
  * transaction would give it up after ten minutes.
  */
 final class CutReader implements AutoCloseable {
-    private static final int FETCHED_TOGETHER = 1_000;
+    /** What follows a backslash in COPY's text format, and what that stands for. */
+    private static final String ESCAPES = "bfnrtv\\";
+
+    private static final String ESCAPED = "\b\f\n\r\t\013\\";
 
     private final Connection connection;
 
@@ -40,8 +46,7 @@ final class CutReader implements AutoCloseable {
         connection = node.connect();
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
-            // Or the driver would gather every row in memory.
-            connection.setAutoCommit(false);
+
         } catch (SQLException e) {
             connection.close();
             throw e;
@@ -69,18 +74,28 @@ final class CutReader implements AutoCloseable {
                 .collect(Collectors.joining(" UNION ALL "));
         Map<String, Fingerprint> contents = new HashMap<>();
         indices.forEach(index -> contents.put(index, Fingerprint.EMPTY));
-        try (Statement statement = connection.createStatement()) {
-            statement.setFetchSize(FETCHED_TOGETHER);
-            for (ResultSet row = statement.executeQuery(query); row.next(); ) {
-                String source = row.getString(4).replace('\n', ' ').replace('\r', ' ');
-                String index = indices.get(row.getInt(1));
-                int width = width(columnsByIndex.get(index), row.getString(2), source);
-                var document = new Document(index, width, row.getString(3), source);
-                contents.compute(document.index(), (_, before) -> before.with(document));
-                sink.accept(document);
-            }
+        // COPY gives a row at a time. Fetching a fixed number is either slow or too much for wide documents.
+        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            String[] row = new String(line, 0, line.length - 1, StandardCharsets.UTF_8).split("\t");
+            String source = unescape(row[3]).replace('\n', ' ').replace('\r', ' ');
+            String index = indices.get(Integer.parseInt(row[0]));
+            int width = width(columnsByIndex.get(index), row[1], source);
+            var document = new Document(index, width, unescape(row[2]), source);
+            contents.compute(document.index(), (_, before) -> before.with(document));
+            sink.accept(document);
         }
         return contents;
+    }
+
+    private static String unescape(String value) {
+        StringBuilder plain = new StringBuilder(value.length());
+        int from = 0;
+        for (int at = value.indexOf('\\'); at >= 0; at = value.indexOf('\\', from)) {
+            plain.append(value, from, at).append(ESCAPED.charAt(ESCAPES.indexOf(value.charAt(at + 1))));
+            from = at + 2;
+        }
+        return plain.append(value, from, value.length()).toString();
     }
 
     /** The cut of the last read. */

@@ -56,6 +56,15 @@ final class Aggregating extends Operator {
 
     @Override
     public boolean accept(Batch rows) {
+        // Each row may start a group, whose states are charged only once they are there.
+        int most = Batch.targetRows(step.calls().size());
+        for (int from = 0; from < rows.rows(); from += most) {
+            add(rows.slice(from, Math.min(rows.rows(), from + most)));
+        }
+        return true;
+    }
+
+    private void add(Batch rows) {
         if (step.phase().takesStates()) {
             groups.merge(rows);
         } else {
@@ -69,7 +78,6 @@ final class Aggregating extends Operator {
             }
         }
         chargeOrSpill();
-        return true;
     }
 
     private void chargeOrSpill() {

@@ -19,10 +19,6 @@ final class Batches {
         return rows;
     }
 
-    static Batch slice(Batch batch, int from, int to) {
-        return to - from == batch.rows() ? batch : batch.gather(range(from, to), to - from);
-    }
-
     /** The picked rows, which must be distinct and rising. */
     static Batch keep(Batch batch, int[] rows, int count) {
         return count == batch.rows() ? batch : batch.gather(rows, count);

@@ -1,6 +1,8 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
 import io.cutline.join.spill.Run;
 import io.cutline.join.spill.Spill;
 import java.util.List;
@@ -20,6 +22,20 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
         return new Context(memory.part(), checkpoint, tables, spill);
     }
 
+    /** For work on wide values, which takes so long that each of its charges is a checkpoint too. */
+    public MemoryAccount account(Memory charged) {
+        return bytes -> {
+            if (bytes > 0) {
+                checkpoint.run();
+            }
+            charged.add(bytes);
+        };
+    }
+
+    MemoryAccount account() {
+        return account(memory);
+    }
+
     /** Whether this much is too little to be worth spilling. */
     boolean isTrifling(long bytes) {
         return bytes <= spill.orElseThrow().leastBytes();
@@ -30,8 +46,8 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
         Sink sink = last;
         for (Step step : steps.reversed()) {
             sink = switch (step) {
-                case Step.Filter filter -> new Filtering(filter, sink);
-                case Step.Project project -> new Projecting(project, sink);
+                case Step.Filter filter -> new Filtering(filter, this, sink);
+                case Step.Project project -> new Projecting(project, this, sink);
                 case Step.Hash _ -> new Hashing(sink);
                 case Step.Probe probe ->
                     switch (tables.apply(probe.table())) {
@@ -50,9 +66,10 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
 
     /** Hands on rows in batches of the usual size, and says whether more are wanted. */
     public boolean emit(Batch rows, Sink sink) {
-        for (int from = 0; from < rows.rows(); from += Batch.TARGET_ROWS) {
+        int step = Batch.targetRows(rows.columns().size());
+        for (int from = 0; from < rows.rows(); from += step) {
             checkpoint.run();
-            if (!sink.accept(Batches.slice(rows, from, Math.min(rows.rows(), from + Batch.TARGET_ROWS)))) {
+            if (!sink.accept(rows.slice(from, Math.min(rows.rows(), from + step)))) {
                 return false;
             }
         }
@@ -60,11 +77,14 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
     }
 
     boolean emit(Run run, Sink sink) {
-        for (int block = 0; block < run.blocks(); block++) {
-            if (!emit(run.read(block), sink)) {
-                return false;
+        try (Reservation block = new Reservation(memory)) {
+            block.cover(2 * run.largestBlockBytes());
+            for (int i = 0; i < run.blocks(); i++) {
+                if (!emit(run.read(i), sink)) {
+                    return false;
+                }
             }
+            return true;
         }
-        return true;
     }
 }

@@ -2,17 +2,21 @@ package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Scratch;
 
 final class Filtering extends Operator {
     private final Evaluator condition;
 
-    Filtering(Step.Filter step, Sink next) {
+    private final Scratch scratch;
+
+    Filtering(Step.Filter step, Context context, Sink next) {
         super(next);
+        scratch = new Scratch(context.account());
         condition = Evaluator.compile(step.condition());
     }
 
     @Override
     public boolean accept(Batch rows) {
-        return pass(condition.filter(rows));
+        return pass(condition.filter(rows, scratch));
     }
 }

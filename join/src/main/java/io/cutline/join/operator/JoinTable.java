@@ -1,6 +1,7 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
@@ -40,6 +41,8 @@ public final class JoinTable implements Table {
 
     /** A key column. NULL in it equals NULL only if {@code nullsMatch}. */
     public record Key(int column, boolean nullsMatch) {}
+
+    private static final int WIDE_BYTES = 4096;
 
     private final Chains chains;
     private final long bytes;
@@ -123,6 +126,13 @@ public final class JoinTable implements Table {
             }
             return length;
         });
+    }
+
+    /** Whether a value is so wide that a batch of rows which all share it would be far too large to send. */
+    public boolean hasWideValue() {
+        return rows().columns().stream()
+                .anyMatch(column -> column instanceof ObjectVector(var _, Object[] values)
+                        && Arrays.stream(values).anyMatch(value -> ObjectVector.widthOf(value) > WIDE_BYTES));
     }
 
     /** The distinct values of one key column. For a composite key, rows with these values are a superset of the matches. */

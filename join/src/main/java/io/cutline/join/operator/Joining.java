@@ -3,6 +3,7 @@ package io.cutline.join.operator;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Scratch;
 import io.cutline.join.plan.Plan;
 import java.util.Optional;
 
@@ -14,8 +15,9 @@ final class Joining extends Operator {
     private final Optional<Evaluator> residual;
     private final boolean tracksTable;
     private final boolean[] tableMatched;
-    private final int[] inputRows = new int[Batch.TARGET_ROWS];
-    private final int[] tableRows = new int[Batch.TARGET_ROWS];
+    private final int[] inputRows;
+    private final int[] tableRows;
+    private final Scratch scratch;
     private boolean wanted = true;
 
     Joining(Step.Probe step, JoinTable table, Context context, Sink next) {
@@ -23,6 +25,10 @@ final class Joining extends Operator {
         this.step = step;
         this.context = context;
         this.table = table;
+        inputRows = new int
+                [Batch.targetRows(step.types().size() + table.rows().columns().size())];
+        tableRows = new int[inputRows.length];
+        scratch = new Scratch(context.account());
         residual =
                 Optional.of(step.residual()).filter(e -> !e.equals(Expr.TRUE)).map(Evaluator::compile);
         tracksTable = step.tracksTable();
@@ -94,7 +100,7 @@ final class Joining extends Operator {
         context.checkpoint().run();
         Batch pairs = pair(input.gather(inputRows, candidates), table.rows().gather(tableRows, candidates));
         int[] passed = Batches.range(0, candidates);
-        int count = residual.isPresent() ? residual.get().select(pairs, passed) : candidates;
+        int count = residual.isPresent() ? residual.get().select(pairs, passed, scratch) : candidates;
         for (int i = 0; i < count; i++) {
             inputMatched[inputRows[passed[i]]] = true;
             if (tracksTable) {

@@ -157,7 +157,7 @@ final class KeyIndex {
             case ObjectVector objects -> {
                 Object value = ((ObjectVector) source).values()[row];
                 objects.values()[size] = value;
-                objectBytes += BYTES_PER_OBJECT + (value instanceof String text ? 2L * text.length() : 0);
+                objectBytes += BYTES_PER_OBJECT + ObjectVector.widthOf(value);
             }
         }
     }

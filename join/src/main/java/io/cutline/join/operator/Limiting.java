@@ -18,6 +18,6 @@ final class Limiting extends Operator {
         int taken = (int) Math.min(toTake, rows.rows() - skipped);
         toSkip -= skipped;
         toTake -= taken;
-        return pass(Batches.slice(rows, skipped, skipped + taken)) && toTake > 0;
+        return pass(rows.slice(skipped, skipped + taken)) && toTake > 0;
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.MemoryAccount;
 import java.util.Optional;
 
 /**
@@ -9,12 +10,19 @@ import java.util.Optional;
  * <p>What could go to disk instead is charged with {@link #trySet}, which gives up at a soft limit. The room between that
  * and the hard limit is left for what cannot, such as pages on their way.
  */
-public final class Memory implements AutoCloseable {
+public final class Memory implements MemoryAccount, AutoCloseable {
     /** An operator may keep this share of its query's soft limit whatever others hold, so that it always gets on. */
     private static final int ASSURED_SHARE = 16;
 
     private record Limit(long softBytes, long hardBytes, ErrorCode code, String setting) {
         static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE, ErrorCode.INTERNAL, "");
+
+        /** A query that wants most of a node's memory is itself at fault, and must not go on to fill the other copies' nodes. */
+        Limit blaming(long wantedBytes) {
+            return wantedBytes > hardBytes / 2
+                    ? new Limit(softBytes, hardBytes, ErrorCode.OUT_OF_MEMORY, setting)
+                    : this;
+        }
     }
 
     private final Memory parent;
@@ -44,7 +52,7 @@ public final class Memory implements AutoCloseable {
         return new Memory(this, Limit.NONE, assuredBytes);
     }
 
-    /** Charges for more bytes, or gives some back. A charge that is refused changes nothing. */
+    @Override
     public void add(long bytes) {
         charge(bytes, false).ifPresent(hit -> {
             throw hit.code.error(
@@ -77,8 +85,9 @@ public final class Memory implements AutoCloseable {
         Optional<Limit> refusal = parent == null ? Optional.empty() : parent.charge(bytes, soft);
         if (refusal.isEmpty()) {
             used += bytes;
+            return refusal;
         }
-        return refusal;
+        return refusal.map(hit -> hit.blaming(used + bytes));
     }
 
     public synchronized long used() {

@@ -1,25 +1,24 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.core.data.Vector;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 
 final class Projecting extends Operator {
     private final List<Evaluator> columns = new ArrayList<>();
 
-    Projecting(Step.Project step, Sink next) {
+    private final Scratch scratch;
+
+    Projecting(Step.Project step, Context context, Sink next) {
         super(next);
+        scratch = new Scratch(context.account());
         step.columns().forEach(column -> columns.add(Evaluator.compile(column)));
     }
 
     @Override
     public boolean accept(Batch rows) {
-        List<Vector> values = new ArrayList<>(columns.size());
-        for (Evaluator column : columns) {
-            values.add(column.evaluate(rows));
-        }
-        return pass(new Batch(rows.rows(), values));
+        return Evaluator.project(columns, rows, scratch, this::pass);
     }
 }

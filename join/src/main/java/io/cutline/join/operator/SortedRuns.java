@@ -1,6 +1,7 @@
 package io.cutline.join.operator;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.join.spill.Run;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 /** Sorted runs on disk, and their merge. */
 final class SortedRuns implements AutoCloseable {
     private static final int MOST_MERGED = 64;
+    private static final long MOST_MERGED_BYTES = 16L * Batch.TARGET_BYTES;
 
     private final Step.Sort step;
     private final Context context;
@@ -44,8 +46,10 @@ final class SortedRuns implements AutoCloseable {
 
     /** Hands on the rows that the sort keeps, in order. */
     void mergeInto(Sink sink) {
-        while (runs.size() > MOST_MERGED) {
-            merge(MOST_MERGED, newRun());
+        long widest = runs.stream().mapToLong(Run::largestBlockBytes).max().orElse(0);
+        int atOnce = Math.clamp(MOST_MERGED_BYTES / Math.max(1, widest), 2, MOST_MERGED);
+        while (runs.size() > atOnce) {
+            merge(atOnce, newRun());
         }
         merge(runs.size(), sink);
     }
@@ -53,7 +57,10 @@ final class SortedRuns implements AutoCloseable {
     private void merge(int count, Sink sink) {
         PriorityQueue<Head> heads = new PriorityQueue<>((a, b) -> order.compare(a.rows, a.row, b.rows, b.row));
         try (Memory memory = context.memory().part()) {
-            memory.set(count * blockBytes);
+            memory.set(runs.stream()
+                    .limit(count)
+                    .mapToLong(run -> Math.max(blockBytes, run.largestBlockBytes()))
+                    .sum());
             Stream.generate(runs::removeFirst)
                     .limit(count)
                     .map(Head::new)
@@ -63,7 +70,8 @@ final class SortedRuns implements AutoCloseable {
             boolean wanted = true;
             while (wanted && left > 0 && !heads.isEmpty()) {
                 context.checkpoint().run();
-                Batch rows = take(heads, (int) Math.min(left, Batch.TARGET_ROWS));
+                Batch rows = take(heads, (int)
+                        Math.min(left, Batch.targetRows(step.types().size())));
                 left -= rows.rows();
                 wanted = sink.accept(rows);
             }
@@ -74,10 +82,13 @@ final class SortedRuns implements AutoCloseable {
         List<VectorBuilder> columns =
                 step.types().stream().map(type -> new VectorBuilder(type, most)).toList();
         int count = 0;
-        for (; count < most && !heads.isEmpty(); count++) {
+        for (long bytes = 0; count < most && bytes < Batch.TARGET_BYTES && !heads.isEmpty(); count++) {
             Head head = heads.remove();
             for (int i = 0; i < columns.size(); i++) {
                 columns.get(i).addFrom(head.rows.column(i), head.row);
+                if (head.rows.column(i) instanceof ObjectVector objects) {
+                    bytes += ObjectVector.widthOf(objects.get(head.row));
+                }
             }
             if (head.advance()) {
                 heads.add(head);

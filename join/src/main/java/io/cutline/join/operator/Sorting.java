@@ -41,15 +41,19 @@ final class Sorting extends Operator {
     public boolean accept(Batch rows) {
         Batch promising = worst == null ? rows : beforeWorst(rows);
         if (promising.rows() > 0) {
-            buffer.accept(promising);
-            if (buffer.rows() - step.keep() >= (worst == null ? 0 : step.keep() / 4)) {
-                trim();
-            }
-            if (context.spill().isPresent() && !copy.trySet(memory.used())) {
-                spill();
-            }
+            promising.split(2L * Batch.TARGET_BYTES).forEach(this::add);
         }
         return true;
+    }
+
+    private void add(Batch rows) {
+        buffer.accept(rows);
+        if (buffer.rows() - step.keep() >= (worst == null ? 0 : step.keep() / 4)) {
+            trim();
+        }
+        if (context.spill().isPresent() && !copy.trySet(memory.used())) {
+            spill();
+        }
     }
 
     @Override
@@ -75,7 +79,7 @@ final class Sorting extends Operator {
         Ranking ranking = new Ranking(buffer.drain(step.types()));
         ranking.select(0, ranking.positions.length, keep - 1);
         Batch best = ranking.rows.gather(ranking.positions, keep);
-        worst = Batches.slice(best, keep - 1, keep);
+        worst = best.slice(keep - 1, keep);
         memory.set(0);
         buffer.accept(best);
     }
@@ -104,9 +108,10 @@ final class Sorting extends Operator {
         ranking.sort();
         int count = (int) Math.min(step.keep(), ranking.positions.length);
         boolean wanted = true;
-        for (int from = 0; from < count && wanted; from += Batch.TARGET_ROWS) {
+        int most = Batch.targetRows(step.types().size());
+        for (int from = 0; from < count && wanted; from += most) {
             context.checkpoint().run();
-            int[] picked = Arrays.copyOfRange(ranking.positions, from, Math.min(count, from + Batch.TARGET_ROWS));
+            int[] picked = Arrays.copyOfRange(ranking.positions, from, Math.min(count, from + most));
             wanted = sink.accept(ranking.rows.gather(picked, picked.length));
         }
         memory.set(0);

@@ -5,6 +5,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.join.Engine;
@@ -134,6 +135,11 @@ final class Work implements Pass, AutoCloseable {
         }
         spend(Costs.PER_ROW_HANDLED * rows);
         memory.add(BYTES_PER_ROW * rows);
+    }
+
+    @Override
+    public MemoryAccount memory() {
+        return memory;
     }
 
     private void spend(long more) {

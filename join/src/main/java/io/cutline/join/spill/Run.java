@@ -3,7 +3,6 @@ package io.cutline.join.spill;
 import io.cutline.core.data.Batch;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Rows on disk, in the order in which they were added, as numbered blocks that are never empty. */
 public final class Run {
@@ -11,6 +10,7 @@ public final class Run {
     private final Spill spill;
     private final List<SpillFile.Block> blocks = new ArrayList<>();
     private long rows;
+    private long largestBlockBytes;
 
     Run(SpillFile file, Spill spill) {
         this.file = file;
@@ -18,17 +18,23 @@ public final class Run {
     }
 
     public void add(Batch batch) {
-        int step = Math.clamp(batch.rows() * spill.blockBytes() / (batch.sizeInBytes() + 1), 1, Batch.TARGET_ROWS);
-        for (int from = 0; from < batch.rows(); from += step) {
-            int[] picked =
-                    IntStream.range(from, Math.min(batch.rows(), from + step)).toArray();
-            blocks.add(file.append(batch.gather(picked, picked.length)));
+        for (int from = 0; from < batch.rows(); from += Batch.TARGET_ROWS) {
+            Batch some = batch.slice(from, Math.min(batch.rows(), from + Batch.TARGET_ROWS));
+            for (Batch block : some.split(spill.blockBytes())) {
+                blocks.add(file.append(block));
+                largestBlockBytes = Math.max(largestBlockBytes, block.sizeInBytes());
+            }
         }
         rows += batch.rows();
     }
 
     public long rows() {
         return rows;
+    }
+
+    /** Once read. It is above the usual size only if a single row is. */
+    public long largestBlockBytes() {
+        return largestBlockBytes;
     }
 
     public int blocks() {

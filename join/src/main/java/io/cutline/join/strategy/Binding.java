@@ -9,6 +9,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.eval.Evaluator;
 import io.cutline.core.expr.eval.Folding;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.join.operator.Step;
 import io.cutline.join.plan.Plan;
 import io.cutline.shard.ScanSpec;
@@ -20,10 +21,12 @@ import java.util.function.Function;
  * What differs between runs of one plan.
  *
  * @param subresults gives the value of a subquery. For EXPLAIN, which runs nothing, it gives back its argument
+ * @param memory is charged for the values that are computed here
  */
-public record Binding(List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults) {
+public record Binding(
+        List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults, MemoryAccount memory) {
     public Binding(List<Expr.Literal> params, long nowMicros) {
-        this(params, nowMicros, unknown -> unknown);
+        this(params, nowMicros, unknown -> unknown, MemoryAccount.small());
     }
 
     public Expr bind(Expr expr) {
@@ -72,6 +75,8 @@ public record Binding(List<Expr.Literal> params, long nowMicros, Function<Expr.S
         Expr bound = bind(constant);
         return bound instanceof Expr.Literal literal
                 ? literal.value()
-                : Evaluator.compile(bound).evaluate(new Batch(1, List.of())).get(0);
+                : Evaluator.compile(bound)
+                        .evaluate(new Batch(1, List.of()), memory)
+                        .get(0);
     }
 }

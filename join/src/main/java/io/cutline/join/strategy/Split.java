@@ -1,5 +1,6 @@
 package io.cutline.join.strategy;
 
+import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -20,7 +21,7 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
      * its keys could not. Otherwise joining first would only add to what they send, and without bound where keys repeat.
      *
      * @param broadcastable whether a table is small enough to send to every worker
-     * @param hasHotKey whether one row may meet very many of a table's
+     * @param hasHotKey whether one row may meet very many of a table's, or a very wide one
      */
     public static Split of(List<Step> steps, IntPredicate broadcastable, IntPredicate hasHotKey) {
         int rowByRow = countWhile(steps, step -> isLocal(step) || isSendable(step, broadcastable));
@@ -74,6 +75,23 @@ public record Split(List<Step> onWorkers, List<Step> onCoordinator) {
             }
             return new Split(onWorkers, onCoordinator);
         });
+    }
+
+    /**
+     * Leaves the first step that makes text, and all after it, to the coordinator. A worker ends a page only between two
+     * batches of its scan, and cannot spill, so it has no room for a batch that a step has made many times as wide.
+     *
+     * @param steps those that were split
+     */
+    public Split withTextMadeOnCoordinator(List<Step> steps) {
+        int end = countWhile(onWorkers, step -> !makesText(step));
+        return end == onWorkers.size() ? this : new Split(steps.subList(0, end), steps.subList(end, steps.size()));
+    }
+
+    private static boolean makesText(Step step) {
+        return step instanceof Step.Project project
+                && project.columns().stream()
+                        .anyMatch(column -> column.type() == Type.TEXT && !(column instanceof Expr.Ref));
     }
 
     /** The tables that the workers need. */

@@ -104,7 +104,7 @@ final class AggregateView implements View {
     }
 
     @Override
-    public Optional<Changes> held() {
+    public Optional<Changes> held(Pass pass) {
         Changes.Builder rows = new Changes.Builder(aggregate.types());
         groups.values().forEach(group -> rows.add(group.row(), 1));
         return Optional.of(rows.build());

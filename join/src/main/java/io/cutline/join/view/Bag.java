@@ -1,5 +1,6 @@
 package io.cutline.join.view;
 
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +20,8 @@ final class Bag {
     static long sizeInBytes(List<Object> row) {
         long bytes = BYTES_PER_ROW;
         for (Object value : row) {
-            bytes += BYTES_PER_VALUE + (value instanceof String text ? BYTES_PER_STRING + text.length() : 0);
+            bytes += BYTES_PER_VALUE
+                    + (value instanceof String text ? BYTES_PER_STRING + text.length() : ObjectVector.widthOf(value));
         }
         return bytes;
     }

@@ -6,6 +6,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.memory.MemoryAccount;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -80,11 +81,13 @@ public record Changes(Batch rows, long[] weights, Map<Vector, int[]> hashCodes) 
         return new Changes(rows.gather(kept, count), keptWeights);
     }
 
-    Changes project(List<Evaluator> columns) {
+    Changes project(List<Evaluator> columns, MemoryAccount memory) {
         return new Changes(
                 new Batch(
                         size(),
-                        columns.stream().map(column -> column.evaluate(rows)).toList()),
+                        columns.stream()
+                                .map(column -> column.evaluate(rows, memory))
+                                .toList()),
                 weights);
     }
 

@@ -80,7 +80,7 @@ final class Leaders {
     }
 
     private void load(Pass pass) {
-        Changes loaded = view.held().orElseGet(() -> {
+        Changes loaded = view.held(pass).orElseGet(() -> {
             Expr limit = new Expr.Literal(Type.BIGINT, capacity);
             Plan first = capacity == Step.ALL
                     ? plan

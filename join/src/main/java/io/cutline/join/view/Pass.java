@@ -2,6 +2,7 @@ package io.cutline.join.view;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.join.plan.Plan;
 import java.util.List;
 
@@ -20,4 +21,7 @@ public interface Pass {
 
     /** Called before this many rows are handled one by one. It throws if that is too many. */
     void handle(long rows);
+
+    /** Is charged for what is computed during the pass, and lets go of it afterwards. */
+    MemoryAccount memory();
 }

@@ -9,7 +9,7 @@ interface View {
     List<Changes> advance(Pass pass, Interest interest);
 
     /** All its rows, if it has them in memory. Otherwise running its plan gives them. */
-    default Optional<Changes> held() {
+    default Optional<Changes> held(Pass pass) {
         return Optional.empty();
     }
 }

@@ -7,6 +7,7 @@ import io.cutline.join.operator.Memory;
 import io.cutline.join.plan.Plan;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Builds the views of a plan. Those that keep nothing are here as well. */
@@ -66,12 +67,15 @@ record Views(Pass pass, Memory memory) {
 
     private static View filter(View input, Expr condition) {
         Evaluator test = Evaluator.compile(condition);
-        return new RowByRow(input, changes -> changes.filter(test), interest -> interest);
+        return new RowByRow(input, (changes, _) -> changes.filter(test), interest -> interest);
     }
 
     private static View project(View input, List<Expr> columns) {
         List<Evaluator> compiled = columns.stream().map(Evaluator::compile).toList();
-        return new RowByRow(input, changes -> changes.project(compiled), interest -> interest.below(columns));
+        return new RowByRow(
+                input,
+                (changes, pass) -> changes.project(compiled, pass.memory()),
+                interest -> interest.below(columns));
     }
 
     private static View union(List<View> inputs) {
@@ -80,18 +84,19 @@ record Views(Pass pass, Memory memory) {
                 .toList();
     }
 
-    private record RowByRow(View input, UnaryOperator<Changes> step, UnaryOperator<Interest> onInput) implements View {
+    private record RowByRow(View input, BiFunction<Changes, Pass, Changes> step, UnaryOperator<Interest> onInput)
+            implements View {
         @Override
         public List<Changes> advance(Pass pass, Interest interest) {
             return input.advance(pass, onInput.apply(interest)).stream()
                     .filter(changes -> changes.size() > 0)
-                    .map(step)
+                    .map(changes -> step.apply(changes, pass))
                     .toList();
         }
 
         @Override
-        public Optional<Changes> held() {
-            return input.held().map(step);
+        public Optional<Changes> held(Pass pass) {
+            return input.held(pass).map(changes -> step.apply(changes, pass));
         }
     }
 }

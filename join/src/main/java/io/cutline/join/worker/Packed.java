@@ -1,5 +1,7 @@
 package io.cutline.join.worker;
 
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireIn;
 import io.cutline.core.wire.WireOut;
@@ -40,7 +42,19 @@ public final class Packed {
     }
 
     public static <T> Packed of(Codec<T> codec, T value) {
-        byte[] bytes = codec.encode(value);
+        return of(codec.encode(value), value);
+    }
+
+    /** Charges for the buffers while it encodes. The result is the caller's to charge for. */
+    public static <T> Packed of(Codec<T> codec, T value, MemoryAccount memory) {
+        try (Reservation buffers = new Reservation(memory)) {
+            WireOut out = new WireOut(capacity -> buffers.cover(2 * capacity));
+            codec.write(out, value);
+            return of(out.toBytes(), value);
+        }
+    }
+
+    private static Packed of(byte[] bytes, Object value) {
         return new Packed(bytes, bytes.length <= SMALL_BYTES ? value : null);
     }
 

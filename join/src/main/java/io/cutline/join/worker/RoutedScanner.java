@@ -1,10 +1,12 @@
 package io.cutline.join.worker;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -58,12 +60,21 @@ final class RoutedScanner implements Scanner {
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
         AtomicBoolean wanted = new AtomicBoolean(true);
-        long visited = 0;
-        for (int i = 0; i < readers.size() && wanted.get(); i++) {
-            visited += scan(readers.get(i), -1, (rows, _) -> {
+        Pages pages = new Pages() {
+            @Override
+            public boolean accept(Batch rows, long throughSeqNo) {
                 wanted.set(sink.accept(rows));
                 return wanted.get();
-            });
+            }
+
+            @Override
+            public MemoryAccount memory() {
+                return sink.memory();
+            }
+        };
+        long visited = 0;
+        for (int i = 0; i < readers.size() && wanted.get(); i++) {
+            visited += scan(readers.get(i), -1, pages);
         }
         return visited;
     }

@@ -80,7 +80,7 @@ final class ScanTask {
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
-                    : Packed.of(Codec.of(ScanReply.Rows.class), page);
+                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
             return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
         }
     }

@@ -1,8 +1,10 @@
 package io.cutline.join.worker;
 
 import io.cutline.core.data.Batch;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.join.operator.Context;
 import io.cutline.join.operator.Gathering;
+import io.cutline.join.operator.Memory;
 import io.cutline.join.operator.Sink;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -89,8 +91,11 @@ record Slice(List<Readers.Position> shards) {
         if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
             return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
         }
-        Feed feed = new Feed(fragment, batch(), context, pageBytes);
-        return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+        // What the scan holds for a moment does not count towards the page.
+        try (Memory reading = fragment.memory().part()) {
+            Feed feed = new Feed(fragment, batch(), context, reading, pageBytes);
+            return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+        }
     }
 
     /** All or nothing, since no cursor can say which rows an unordered scan has passed. */
@@ -112,6 +117,7 @@ record Slice(List<Readers.Position> shards) {
             if (feed.wanted && !feed.isFull()) {
                 feed.context.checkpoint().run();
                 visited += scanner.scan(shard.reader(), feed.throughSeqNo, feed);
+                feed.reading.set(0);
             }
             if (feed.isFull()) {
                 rest.add(shard.at(shard.cursor().after(feed.throughSeqNo)));
@@ -128,14 +134,16 @@ record Slice(List<Readers.Position> shards) {
         private final OpenFragment fragment;
         private final Context context;
         private final long pageBytes;
+        private final Memory reading;
         private final Gathering output;
         private final Sink first;
         private boolean wanted = true;
         private boolean overPage;
         private long throughSeqNo;
 
-        Feed(OpenFragment fragment, int batch, Context context, long pageBytes) {
+        Feed(OpenFragment fragment, int batch, Context context, Memory reading, long pageBytes) {
             this.fragment = fragment;
+            this.reading = reading;
             this.context = context;
             this.pageBytes = pageBytes;
             output = new Gathering(context.memory());
@@ -162,6 +170,11 @@ record Slice(List<Readers.Position> shards) {
         @Override
         public Object bound() {
             return fragment.tighten(null);
+        }
+
+        @Override
+        public MemoryAccount memory() {
+            return context.account(reading);
         }
 
         boolean isFull() {

@@ -15,8 +15,10 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 
@@ -37,10 +39,12 @@ final class Body extends InputStream {
 
     private final Client client;
     private final HttpRequest head;
+    private final Budget.Share memory;
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
     private State state;
 
-    Body(Client client, HttpRequest head) {
+    Body(Client client, HttpRequest head, Budget.Share memory) {
+        this.memory = memory;
         this.client = client;
         this.head = head;
         if (head.decoderResult().isFailure()) {
@@ -56,23 +60,31 @@ final class Body extends InputStream {
     }
 
     /** The whole body, inflated. Memory is charged as bytes come, so announcing a length ties nothing up. */
-    byte[] readWhole(Budget.Share memory) {
+    byte[] readWhole() {
         requireWithinLimit(HttpUtil.getContentLength(head, 0L));
         try {
             InputStream plain = inflated();
-            byte[] bytes = new byte[1024];
+            // In pieces, since an array that doubles would hold up to three times what is charged.
+            List<byte[]> pieces = new ArrayList<>();
+            byte[] last = new byte[1024];
+            int filled = 0;
             int size = 0;
             int read;
-            while ((read = plain.read(bytes, size, Math.min(STEP_BYTES, bytes.length - size))) >= 0) {
+            while ((read = plain.read(last, filled, last.length - filled)) >= 0) {
+                filled += read;
                 size += read;
                 requireWithinLimit(size);
                 memory.grow(read);
-                if (size == bytes.length) {
-                    bytes = Arrays.copyOf(bytes, Math.min(2 * size, MAX_BYTES + 1));
+                if (filled == last.length) {
+                    pieces.add(last);
+                    last = new byte[Math.min(size, STEP_BYTES)];
+                    filled = 0;
                 }
             }
             plain.close();
-            return Arrays.copyOf(bytes, size);
+            ByteBuffer whole = ByteBuffer.allocate(size);
+            pieces.forEach(whole::put);
+            return whole.put(last, 0, filled).array();
         } catch (IOException e) {
             throw ErrorCode.BAD_REQUEST.error("cannot read the body: ", e.getMessage());
         }
@@ -137,7 +149,7 @@ final class Body extends InputStream {
     private void nextPiece() {
         // Stays broken if the client goes, so that closing does not wait for it again.
         state = State.BROKEN;
-        HttpContent content = (HttpContent) client.receive(MAX_PAUSE);
+        HttpContent content = (HttpContent) memory.receive(client, MAX_PAUSE);
         piece = content.content();
         if (content.decoderResult().isSuccess()) {
             state = content instanceof LastHttpContent ? State.ENDED : State.ARRIVING;

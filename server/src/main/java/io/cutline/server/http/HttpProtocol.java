@@ -54,8 +54,9 @@ public final class HttpProtocol implements Protocol {
         boolean open = true;
         while (open) {
             HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
-            try (Body body = new Body(client, head)) {
-                open = exchange(client, head, body, loginDeadline) && body.isSkippable();
+            Budget.Share memory = budget.newShare();
+            try (Body body = new Body(client, head, memory)) {
+                open = exchange(client, head, body, memory, loginDeadline) && body.isSkippable();
             } finally {
                 ReferenceCountUtil.release(head);
             }
@@ -63,12 +64,12 @@ public final class HttpProtocol implements Protocol {
     }
 
     /** Answers one request, and says whether the connection can take another. */
-    private boolean exchange(Client client, HttpRequest head, Body body, Future<?> loginDeadline) {
+    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head);
         String routeName = "none";
         boolean pretty = false;
-        try (Budget.Share memory = budget.newShare()) {
+        try (memory) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
             SameOrigin.require(head);
@@ -79,7 +80,7 @@ public final class HttpProtocol implements Protocol {
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
-            Request request = new Request(params, body.readWhole(memory), memory, client, caller, wantsPage(head));
+            Request request = new Request(params, body.readWhole(), memory, client, caller, wantsPage(head));
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;

@@ -106,6 +106,11 @@ public final class Client {
         this.cancelWork = cancelWork;
     }
 
+    /** From any thread: makes {@link #receive} act as if the client had gone. It can still be sent an answer. */
+    void stopReceiving() {
+        inbox.add(END);
+    }
+
     /** From any thread: ends the connection once it has answered what it has been sent. */
     void leaveWhenIdle() {
         inbox.add(LEAVE);

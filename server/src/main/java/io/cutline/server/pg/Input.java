@@ -66,7 +66,7 @@ final class Input implements AutoCloseable {
         while (!piece.isReadable()) {
             piece.release();
             piece = Unpooled.EMPTY_BUFFER;
-            piece = (ByteBuf) client.receive(patience);
+            piece = (ByteBuf) memory.receive(client, patience);
         }
         return piece;
     }

@@ -104,6 +104,24 @@ class HttpProtocolTest {
     }
 
     @Test
+    void anUploadThatTricklesGivesWayToOthers() throws IOException {
+        send("POST /echo HTTP/1.1\r\nContent-Length: 1000000\r\n\r\n" + "x".repeat(900_000));
+        await().until(() -> budget.usedBytes() == 900_000);
+        Socket slow = socket;
+        try (Socket other = new Socket(InetAddress.getLoopbackAddress(), port)) {
+            socket = other;
+            await().pollInSameThread().until(() -> {
+                slow.getOutputStream().write('x');
+                post("/echo", "y".repeat(200_000));
+                return reply().startsWith("200");
+            });
+        } finally {
+            socket = slow;
+        }
+        assertThat(reply()).startsWith("429").contains("arrived slowly");
+    }
+
+    @Test
     void bytesInFlightAreBounded() throws IOException {
         post("/wait", "x".repeat(700_000));
         await().until(() -> budget.usedBytes() == 700_000);

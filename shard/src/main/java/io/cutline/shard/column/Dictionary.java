@@ -26,6 +26,7 @@ public final class Dictionary {
 
     private volatile int[] table = new int[128];
     private volatile int size;
+    private volatile int longest;
     private long bytes;
     private boolean retired;
 
@@ -36,6 +37,11 @@ public final class Dictionary {
 
     public int size() {
         return size;
+    }
+
+    /** The length of its longest value. */
+    public int longest() {
+        return longest;
     }
 
     public String value(int code) {
@@ -158,6 +164,7 @@ public final class Dictionary {
         insert(table, hashes[code], code);
         bytes += BYTES_PER_ENTRY + value.length();
         roomBytes.addAndGet(-(BYTES_PER_ENTRY + value.length()));
+        longest = Math.max(longest, value.length());
         size = code + 1;
         return code;
     }

@@ -1,10 +1,17 @@
 package io.cutline.shard.column;
 
+import java.util.function.IntPredicate;
+
 /** The values of some rows, which are known by their position. */
 public interface RowValues {
     /** Null for text that has no codes here. */
     Codes codes(SharedField field);
 
-    /** Reads a text column without codes, for rows in the order that a scan found them, into {@code into} from {@code offset}. */
-    void readText(SharedField field, int[] rows, int count, Object[] into, int offset);
+    /**
+     * Reads a text column without codes, for rows in the order that a scan found them, into {@code into} from {@code offset}.
+     *
+     * @param admits is told each value's size in UTF-8 before the value is made. Reading ends at the first that it refuses
+     * @return how many rows were read
+     */
+    int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits);
 }

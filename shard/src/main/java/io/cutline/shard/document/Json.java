@@ -3,6 +3,7 @@ package io.cutline.shard.document;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -17,6 +18,11 @@ import org.apache.lucene.util.UnicodeUtil;
 /** Strict reading of one JSON object in UTF-8. */
 final class Json {
     private static final int MAX_DEPTH = 100;
+
+    /** A key that is kept, if only to find duplicates, takes ten times the memory of its text. */
+    static final int MAX_KEYS = 100_000;
+
+    private static final int KEYS_BETWEEN_COUNTS = 1024;
 
     // The table of canonical names refuses collisions by a random seed, so copies could disagree.
     static final JsonFactory FACTORY = JsonFactory.builder()
@@ -53,7 +59,21 @@ final class Json {
         if (!UnicodeUtil.validUTF16String(text)) {
             throw ErrorCode.BAD_DOCUMENT.error("a string holds an unpaired surrogate");
         }
+        if (json.hasToken(JsonToken.FIELD_NAME)
+                && json.getParsingContext().getEntryCount() % KEYS_BETWEEN_COUNTS == 0) {
+            checkKeys(json.getParsingContext());
+        }
         return text;
+    }
+
+    private static void checkKeys(JsonStreamContext object) {
+        int keys = 0;
+        for (JsonStreamContext each = object; each != null; each = each.getParent()) {
+            keys += each.inObject() ? each.getEntryCount() : 0;
+        }
+        if (keys > MAX_KEYS) {
+            throw ErrorCode.TOO_LARGE.error("an object and those around it may have at most ", MAX_KEYS, " keys");
+        }
     }
 
     private static String decode(byte[] source) {

@@ -3,95 +3,115 @@ package io.cutline.shard.document;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.cutline.core.ErrorCode;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.IOConsumer;
 
-/** A partial update: objects merge key by key, and any other value replaces. Numbers keep the digits they were sent with. */
+/**
+ * A partial update: objects merge key by key, and any other value replaces. Numbers keep the digits they were sent with.
+ *
+ * <p>A tree of small values takes thirty times the memory of their text, so only the keys of the update are held as one.
+ */
 public final class Patch {
     private sealed interface Node {}
 
     private record Members(Map<String, Node> byName) implements Node {}
 
-    private record Elements(List<Node> values) implements Node {}
-
-    private record Text(String value) implements Node {}
-
-    /** A number, a boolean or null, as it was spelled. */
-    private record Token(String spelling) implements Node {}
+    /** Anything but an object, as JSON. */
+    private record Value(String json) implements Node {}
 
     private final Members changes;
+    private int keys;
 
     /** @throws CutlineException if {@code doc} is not a JSON object */
     public Patch(byte[] doc) {
-        changes = Json.readObject(doc, Patch::readMembers);
+        changes = Json.readObject(doc, this::readMembers);
     }
 
-    public byte[] applyTo(byte[] source) throws IOException {
-        Node merged = merge(Json.readObject(source, Patch::readMembers), changes);
-        StringWriter text = new StringWriter();
-        try (JsonGenerator json = Json.FACTORY.createGenerator(text)) {
-            write(merged, json);
+    public byte[] applyTo(byte[] source) {
+        return Json.readObject(source, old -> written(out -> merge(old, changes, out)))
+                .getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Writes the object that the parser is at, with its changes. New keys come last. */
+    private static void merge(JsonParser old, Members changes, JsonGenerator out) throws IOException {
+        Map<String, Node> unused = new LinkedHashMap<>(changes.byName());
+        out.writeStartObject();
+        while (old.nextToken() != JsonToken.END_OBJECT) {
+            String name = old.getText();
+            out.writeFieldName(name);
+            boolean isObject = old.nextToken() == JsonToken.START_OBJECT;
+            switch (unused.remove(name)) {
+                case null -> copy(old, out);
+                case Members members when isObject -> merge(old, members, out);
+                case Node replacement -> {
+                    old.skipChildren();
+                    write(replacement, out);
+                }
+            }
         }
-        return text.toString().getBytes(StandardCharsets.UTF_8);
+        writeMembers(unused, out);
+        out.writeEndObject();
     }
 
-    private static Node merge(Node old, Node change) {
-        if (old instanceof Members kept && change instanceof Members changed) {
-            changed.byName().forEach((name, value) -> kept.byName().merge(name, value, Patch::merge));
-            return kept;
-        }
-        return change;
-    }
-
-    private static Members readMembers(JsonParser json) throws IOException {
+    private Members readMembers(JsonParser json) throws IOException {
         Map<String, Node> members = new LinkedHashMap<>();
         while (json.nextToken() != JsonToken.END_OBJECT) {
+            if (++keys > Json.MAX_KEYS) {
+                throw ErrorCode.TOO_LARGE.error("an update may have at most ", Json.MAX_KEYS, " keys outside arrays");
+            }
             String name = Json.text(json);
-            json.nextToken();
-            members.put(name, read(json));
+            boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
+            members.put(name, isObject ? readMembers(json) : new Value(written(out -> copy(json, out))));
         }
         return new Members(members);
     }
 
-    private static Node read(JsonParser json) throws IOException {
-        return switch (json.currentToken()) {
-            case START_OBJECT -> readMembers(json);
-            case START_ARRAY -> {
-                List<Node> values = new ArrayList<>();
-                while (json.nextToken() != JsonToken.END_ARRAY) {
-                    values.add(read(json));
-                }
-                yield new Elements(values);
+    /** Copies the value that the parser is at. */
+    private static void copy(JsonParser json, JsonGenerator out) throws IOException {
+        int depth = 0;
+        for (JsonToken token = json.currentToken(); ; token = json.nextToken()) {
+            switch (token) {
+                case FIELD_NAME -> out.writeFieldName(Json.text(json));
+                case VALUE_STRING -> out.writeString(Json.text(json));
+                case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> out.writeRawValue(json.getText());
+                default -> out.copyCurrentEvent(json);
             }
-            case VALUE_STRING -> new Text(Json.text(json));
-            default -> new Token(json.getText());
-        };
+            depth += token.isStructStart() ? 1 : 0;
+            depth -= token.isStructEnd() ? 1 : 0;
+            if (depth == 0) {
+                return;
+            }
+        }
     }
 
-    private static void write(Node node, JsonGenerator json) throws IOException {
+    private static void write(Node node, JsonGenerator out) throws IOException {
         switch (node) {
             case Members(var byName) -> {
-                json.writeStartObject();
-                for (Map.Entry<String, Node> member : byName.entrySet()) {
-                    json.writeFieldName(member.getKey());
-                    write(member.getValue(), json);
-                }
-                json.writeEndObject();
+                out.writeStartObject();
+                writeMembers(byName, out);
+                out.writeEndObject();
             }
-            case Elements(var values) -> {
-                json.writeStartArray();
-                for (Node value : values) {
-                    write(value, json);
-                }
-                json.writeEndArray();
-            }
-            case Text(var value) -> json.writeString(value);
-            case Token(var spelling) -> json.writeRawValue(spelling);
+            case Value(var json) -> out.writeRawValue(json);
         }
+    }
+
+    private static void writeMembers(Map<String, Node> members, JsonGenerator out) throws IOException {
+        for (Map.Entry<String, Node> member : members.entrySet()) {
+            out.writeFieldName(member.getKey());
+            write(member.getValue(), out);
+        }
+    }
+
+    private static String written(IOConsumer<JsonGenerator> body) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JsonGenerator out = Json.FACTORY.createGenerator(text)) {
+            body.accept(out);
+        }
+        return text.toString();
     }
 }

@@ -16,8 +16,8 @@ import org.apache.lucene.util.BytesRef;
 public final class Document {
     private static final int CELL_COUNT_AT = 3 * Long.BYTES;
     private static final int ENDS_AT = CELL_COUNT_AT + Integer.BYTES;
-    private static final int ID = 0;
-    private static final int SOURCE = 1;
+    static final int ID = 0;
+    static final int SOURCE = 1;
     private static final int FIRST_VALUE = 2;
 
     private static final byte TEXT = 0;
@@ -109,6 +109,20 @@ public final class Document {
             case BOOLEAN -> longAt(tagAt + 1) != 0;
             default -> longAt(tagAt + 1);
         };
+    }
+
+    String sourceText() {
+        return text(start(SOURCE), end(SOURCE));
+    }
+
+    /** -1 for a position of -1. */
+    static int cellOf(int position) {
+        return position < 0 ? -1 : FIRST_VALUE + position;
+    }
+
+    /** 0 if the document lacks it. */
+    int sizeOfCell(int cell) {
+        return cell < 0 || cell >= intAt(CELL_COUNT_AT) ? 0 : end(cell) - start(cell);
     }
 
     int sizeInBytes() {

@@ -6,11 +6,14 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
 import io.cutline.shard.column.PartColumns;
 import io.cutline.shard.column.RowSet;
+import io.cutline.shard.column.RowValues;
 import io.cutline.shard.document.DocumentParser;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 
 /** A run of a shard's rows, in rising order of sequence number. Any thread may read it, unless a method says otherwise. */
@@ -60,20 +63,36 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
         return first.getAsLong() == 0 ? 0 : rowsThrough(first.getAsLong() - 1);
     }
 
-    /** Reads {@code _id}, {@code _source} or a text or keyword field for some rows, which rise, into {@code into} from {@code offset}. */
-    public final void readText(Column column, int[] rows, int count, Object[] into, int offset) throws IOException {
-        readStoredText(column.name(), rows, count, into, offset);
+    /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text or keyword field, and rows that rise. */
+    public final int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
+            throws IOException {
         int earlier = rowsBefore(column);
-        if (count > 0 && rows[0] < earlier) {
-            Function<byte[], Object> reader = DocumentParser.readerOf(column);
-            Sources sources = sources();
-            for (int i = 0; i < count && rows[i] < earlier; i++) {
-                into[offset + i] = reader.apply(sources.of(rows[i]));
-            }
+        if (count == 0 || rows[0] >= earlier) {
+            return readStoredText(column.name(), rows, count, into, offset, admits);
         }
+        Function<byte[], Object> reader = DocumentParser.readerOf(column);
+        Sources sources = sources();
+        int read = 0;
+        for (; read < count && rows[read] < earlier; read++) {
+            // The value cannot be longer than its source.
+            byte[] source = sources.of(rows[read]);
+            if (!admits.test(source.length)) {
+                return read;
+            }
+            into[offset + read] = reader.apply(source);
+        }
+        return read
+                + readStoredText(
+                        column.name(),
+                        Arrays.copyOfRange(rows, read, count),
+                        count - read,
+                        into,
+                        offset + read,
+                        admits);
     }
 
-    abstract void readStoredText(String column, int[] rows, int count, Object[] into, int offset) throws IOException;
+    abstract int readStoredText(String column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
+            throws IOException;
 
     /** Whether the column has an inverted index: {@code _id} by its whole value, or a text field by its words. It
      * lacks the {@link #rowsBefore} the field. */

@@ -9,8 +9,10 @@ import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.DocValues;
@@ -132,22 +134,33 @@ public final class Segment extends Part {
     }
 
     @Override
-    void readStoredText(String column, int[] picked, int count, Object[] into, int offset) throws IOException {
+    int readStoredText(String column, int[] picked, int count, Object[] into, int offset, IntPredicate admits)
+            throws IOException {
+        Texts values = texts(column);
+        for (int i = 0; i < count; i++) {
+            BytesRef value = values.of(picked[i]);
+            if (!admits.test(value == null ? 0 : value.length)) {
+                return i;
+            }
+            into[offset + i] =
+                    value == null ? null : new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
+        }
+        return count;
+    }
+
+    private interface Texts {
+        /** Null if the row has none. Rows must rise, and each call may overwrite what the last gave. */
+        BytesRef of(int row) throws IOException;
+    }
+
+    private Texts texts(String column) throws IOException {
         String name = SegmentLayout.nameOf(column);
         if (isStoredByRow(column)) {
             BinaryDocValues values = reader.getBinaryDocValues(name);
-            for (int i = 0; i < count; i++) {
-                into[offset + i] =
-                        values.advanceExact(picked[i]) ? values.binaryValue().utf8ToString() : null;
-            }
-        } else {
-            SortedDocValues values = DocValues.getSorted(reader, name);
-            for (int i = 0; i < count; i++) {
-                into[offset + i] = values.advanceExact(picked[i])
-                        ? values.lookupOrd(values.ordValue()).utf8ToString()
-                        : null;
-            }
+            return row -> values.advanceExact(row) ? values.binaryValue() : null;
         }
+        SortedDocValues values = DocValues.getSorted(reader, name);
+        return row -> values.advanceExact(row) ? values.lookupOrd(values.ordValue()) : null;
     }
 
     /** The rows that pass, from one test of each distinct value and one of null. Empty unless the column is a keyword that every row was parsed for. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.IndexableField;
@@ -140,11 +141,23 @@ public final class Tail extends Part {
     }
 
     @Override
-    void readStoredText(String column, int[] picked, int count, Object[] into, int offset) {
+    int readStoredText(String column, int[] picked, int count, Object[] into, int offset, IntPredicate admits) {
         IntFunction<Object> values = values(column);
+        int cell = cellOf(column);
         for (int i = 0; i < count; i++) {
+            if (!admits.test(documents[picked[i]].sizeOfCell(cell))) {
+                return i;
+            }
             into[offset + i] = values.apply(picked[i]);
         }
+        return count;
+    }
+
+    private int cellOf(String column) {
+        if (column.equals(Column.SOURCE.name())) {
+            return Document.SOURCE;
+        }
+        return isId(column) ? Document.ID : Document.cellOf(Document.position(mapping, column));
     }
 
     @Override
@@ -156,7 +169,7 @@ public final class Tail extends Part {
 
     @Override
     public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) {
-        terms.computeIfAbsent(column, _ -> new TailTerms(isId(column) ? List::of : Words::split))
+        terms.computeIfAbsent(column, _ -> new TailTerms(isId(column) ? Set::of : Words::distinct))
                 .collect(values(column), wanted, from, to, into);
     }
 
@@ -175,7 +188,7 @@ public final class Tail extends Part {
     private IntFunction<Object> values(String column) {
         Document[] known = documents;
         if (column.equals(Column.SOURCE.name())) {
-            return row -> known[row].source().utf8ToString();
+            return row -> known[row].sourceText();
         }
         int position = Document.position(mapping, column);
         return isId(column) ? row -> known[row].id() : row -> known[row].value(position);

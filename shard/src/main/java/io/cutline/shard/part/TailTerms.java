@@ -11,11 +11,11 @@ import java.util.function.IntFunction;
 
 /** An inverted index over one column of a tail. It catches up when asked, so writes pay nothing for it. */
 final class TailTerms {
-    private final Function<String, List<String>> split;
+    private final Function<String, Set<String>> split;
     private final Map<String, List<Integer>> rowsByTerm = new HashMap<>();
     private int indexedRows;
 
-    TailTerms(Function<String, List<String>> split) {
+    TailTerms(Function<String, Set<String>> split) {
         this.split = split;
     }
 

@@ -64,10 +64,14 @@ public final class RunReader implements RowValues {
     }
 
     @Override
-    public void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
+    public int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
         Texts texts = run.texts().get(field);
         for (int i = 0; i < count; i++) {
+            if (!admits.test(texts.sizeOf(rows[i]))) {
+                return i;
+            }
             into[offset + i] = texts.get(rows[i]);
         }
+        return count;
     }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Copies the rows that some readers see into a run that is sorted by key. A row whose key is NULL is left out. */
@@ -173,7 +174,14 @@ final class Sorter {
         for (Share share : shares) {
             for (int from = 0; from < share.rows().length; from += read.length) {
                 int[] rows = Arrays.copyOfRange(share.rows(), from, Math.min(share.rows().length, from + read.length));
-                share.part().readText(field.column(), rows, rows.length, read, 0);
+                long[] bytesRead = {0};
+                IntPredicate narrow = more -> {
+                    bytesRead[0] += more;
+                    return bytesRead[0] <= 2L * Batch.TARGET_BYTES;
+                };
+                if (share.part().readText(field.column(), rows, rows.length, read, 0, narrow) < rows.length) {
+                    return Optional.empty();
+                }
                 for (int i = 0; i < rows.length; i++) {
                     texts.add((String) read[i]);
                 }

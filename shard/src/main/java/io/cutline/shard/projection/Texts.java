@@ -36,6 +36,10 @@ final class Texts {
         bounds[++size] = text == null ? ~end : end;
     }
 
+    int sizeOf(int row) {
+        return bound(row + 1) - bound(row);
+    }
+
     String get(int row) {
         int start = bound(row);
         int end = bounds[row + 1];

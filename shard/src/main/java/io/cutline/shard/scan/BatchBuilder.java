@@ -6,6 +6,8 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Places;
@@ -15,34 +17,86 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Gathers chosen rows of any number of slices into a batch. For one thread. */
+/** Gathers chosen rows of any number of slices into a batch, whose text it charges for and keeps within bounds. For one thread. */
 final class BatchBuilder {
+    /** For each byte of UTF-8: two in a string, and as many while it is decoded. */
+    private static final int WORKING_BYTES = 4;
+
+    /** Keywords up to this length cannot make a batch much too large, and are not measured. */
+    private static final int SHORT_KEYWORD = 256;
+
     private final List<Gatherer> columns = new ArrayList<>();
+    private final Reservation reservation;
+    private final int targetRows;
+    private final long textColumns;
     private int rows;
 
-    BatchBuilder(List<SharedField> fields) {
-        fields.forEach(field -> columns.add(new Gatherer(field, null)));
+    /** Of the text in the batch, as strings. */
+    private long bytes;
+
+    /** How many rows to try. Where one column stops short, what the columns before it read beyond that is wasted. */
+    private int rowsAtOnce = Batch.TARGET_ROWS;
+
+    BatchBuilder(List<SharedField> fields, MemoryAccount memory) {
+        this(fields, _ -> null, memory);
     }
 
     /** For a scan's output, which has only rows that passed the filter. */
-    BatchBuilder(List<SharedField> fields, Filter passed) {
-        fields.forEach(field -> columns.add(new Gatherer(field, passed.placesOf(field))));
+    BatchBuilder(List<SharedField> fields, Filter passed, MemoryAccount memory) {
+        this(fields, passed::placesOf, memory);
+    }
+
+    private BatchBuilder(List<SharedField> fields, Function<SharedField, WantedCodes> lists, MemoryAccount memory) {
+        fields.forEach(field -> columns.add(new Gatherer(field, lists.apply(field))));
+        reservation = new Reservation(memory);
+        targetRows = Batch.targetRows(fields.size());
+        textColumns = fields.stream()
+                .filter(field -> field.column().type() == Type.TEXT)
+                .count();
     }
 
     int rows() {
         return rows;
     }
 
-    void add(RowValues slice, int[] picked, int count) {
-        for (Gatherer column : columns) {
-            column.add(slice, picked, count, rows);
-        }
-        rows += count;
+    /** Whether it is time to {@link #build}: another run of rows might not fit, or the text is large. */
+    boolean isFull() {
+        return rows + Scan.RUN_ROWS > targetRows || bytes >= Batch.TARGET_BYTES / 2;
     }
 
-    /** The rows so far. The builder starts again. */
+    /** Adds the picked rows from {@code from} up to {@code to}, or as many as fit, and counts them. It always adds one. */
+    int add(RowValues slice, int[] picked, int from, int to) {
+        if (rows == 0) {
+            release();
+        }
+        int count = Math.min(to - from, Math.min(rowsAtOnce, Math.max(1, targetRows - rows)));
+        int[] own = from == 0 ? picked : Arrays.copyOfRange(picked, from, from + count);
+        int taken = count;
+        for (Gatherer column : columns) {
+            taken = column.add(slice, own, taken, rows);
+        }
+        rowsAtOnce = Math.min(2 * (taken < count ? taken : rowsAtOnce), Batch.TARGET_ROWS);
+        rows += taken;
+        reservation.shrinkTo(bytes);
+        return taken;
+    }
+
+    /** Adds all the picked rows, and hands on each batch that fills. Stops, and gives false, once {@code out} has. */
+    boolean addAll(RowValues slice, int[] picked, int count, Predicate<Batch> out) {
+        for (int from = 0; from < count; ) {
+            from += add(slice, picked, from, count);
+            if (isFull() && !out.test(build())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The rows so far. They stay charged until the builder starts on the next. */
     Batch build() {
         List<Vector> vectors = new ArrayList<>(columns.size());
         for (Gatherer column : columns) {
@@ -50,11 +104,17 @@ final class BatchBuilder {
         }
         Batch batch = new Batch(rows, vectors);
         rows = 0;
+        bytes = 0;
         return batch;
     }
 
+    /** Gives back the charge for the last batch. */
+    void release() {
+        reservation.close();
+    }
+
     /** One column. Its arrays are kept from batch to batch, and copied at the exact size. */
-    private static final class Gatherer {
+    private final class Gatherer {
         private final SharedField field;
         /** Null unless it gathers places in this list. */
         private final WantedCodes list;
@@ -68,46 +128,65 @@ final class BatchBuilder {
 
         private Codes source;
 
+        /** Where the batch's bytes stood when this column began to read. */
+        private long bytesBefore;
+
         Gatherer(SharedField field, WantedCodes list) {
             this.field = field;
             this.list = list;
             this.type = list == null ? field.column().type() : Type.INTEGER;
         }
 
-        void add(RowValues slice, int[] picked, int count, int offset) {
+        /** Says how many of the rows fit. */
+        int add(RowValues slice, int[] picked, int count, int offset) {
             if (!slice.equals(current)) {
                 current = slice;
                 source = slice.codes(field);
             }
             if (type != Type.TEXT) {
                 codes = ArrayUtil.grow(codes, offset + count);
-                if (list == null) {
-                    addCodes(picked, count, offset);
-                } else {
-                    addPlaces(picked, count, offset);
+                if (list != null) {
+                    return addPlaces(picked, count, offset);
                 }
-                return;
+                addCodes(picked, count, offset);
+                return count;
             }
             strings = ArrayUtil.grow(strings, offset + count);
+            bytesBefore = bytes;
             if (source == null) {
-                slice.readText(field, picked, count, strings, offset);
-                return;
+                return slice.readText(field, picked, count, strings, offset, this::admit);
             }
+            boolean measured = source.dictionary().longest() > SHORT_KEYWORD;
             for (int i = 0; i < count; i++) {
                 int row = picked[i];
-                strings[offset + i] =
-                        source.isNull(row) ? null : source.dictionary().value((int) source.get(row));
+                String value = source.isNull(row) ? null : source.dictionary().value((int) source.get(row));
+                if (measured && value != null && !admit(value.length())) {
+                    return i;
+                }
+                strings[offset + i] = value;
             }
+            return count;
         }
 
-        private void addPlaces(int[] picked, int count, int offset) {
+        /** Charges for one more value, unless this column has had its share of a batch. */
+        private boolean admit(int length) {
+            if ((bytes - bytesBefore) * textColumns > Batch.TARGET_BYTES) {
+                return false;
+            }
+            reservation.cover(bytes + (long) WORKING_BYTES * length);
+            bytes += 2L * length;
+            return true;
+        }
+
+        private int addPlaces(int[] picked, int count, int offset) {
             if (source == null) {
                 strings = ArrayUtil.grow(strings, count);
-                current.readText(field, picked, count, strings, 0);
-                for (int i = 0; i < count; i++) {
+                bytesBefore = bytes;
+                int read = current.readText(field, picked, count, strings, 0, this::admit);
+                for (int i = 0; i < read; i++) {
                     codes[offset + i] = list.placesOfStrings().get((String) strings[i]);
                 }
-                return;
+                return read;
             }
             Places places = list.placesIn(source.dictionary());
             for (int i = 0; i < count; i++) {
@@ -116,9 +195,12 @@ final class BatchBuilder {
             for (int at = offset; at < offset + count; at++) {
                 codes[at] = places.of(codes[at]);
             }
+            return count;
         }
 
         private void addCodes(int[] picked, int count, int offset) {
+            // Rows that another column had no room for may have left their marks.
+            nulls.clear(offset, offset + count);
             for (int i = 0; i < count; i++) {
                 codes[offset + i] = source.get(picked[i]);
             }
@@ -132,7 +214,11 @@ final class BatchBuilder {
 
         Vector build(int rows) {
             if (type == Type.TEXT) {
-                return new ObjectVector(type, Arrays.copyOf(strings, rows));
+                Object[] values = Arrays.copyOf(strings, rows);
+                if (bytes > 0) {
+                    Arrays.fill(strings, null);
+                }
+                return new ObjectVector(type, values);
             }
             if (type != Type.DOUBLE) {
                 return new LongVector(type, Arrays.copyOf(codes, rows), takeNulls(rows));
@@ -147,7 +233,7 @@ final class BatchBuilder {
                 return null;
             }
             boolean[] flags = new boolean[rows];
-            nulls.stream().forEach(row -> flags[row] = true);
+            nulls.stream().takeWhile(row -> row < rows).forEach(row -> flags[row] = true);
             nulls.clear();
             return flags;
         }

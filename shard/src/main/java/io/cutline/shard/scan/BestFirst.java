@@ -1,6 +1,5 @@
 package io.cutline.shard.scan;
 
-import io.cutline.core.data.Batch;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
@@ -108,13 +107,18 @@ final class BestFirst {
                 rows[kept++] = rows[i];
             }
         }
-        if (kept > 0) {
-            output.add(slice, rows, kept);
+        for (int from = 0; from < kept; ) {
+            from += output.add(slice, rows, from, kept);
+            // Batches grow with the rows sent, in case the sink wants very many.
+            boolean enough = output.isFull() || output.rows() >= Math.max(rowsSent / 8, BATCH_ROWS);
+            if (enough && !send()) {
+                return false;
+            }
         }
-        // Batches grow with the rows sent, in case the sink wants very many.
-        if (output.rows() < Math.clamp(rowsSent / 8, BATCH_ROWS, Batch.TARGET_ROWS)) {
-            return true;
-        }
+        return true;
+    }
+
+    private boolean send() {
         rowsSent += output.rows();
         boolean more = sink.accept(output.build());
         bound = Math.max(bound, ranking.ofBound(sink.bound()));

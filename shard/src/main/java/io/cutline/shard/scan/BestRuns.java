@@ -1,11 +1,9 @@
 package io.cutline.shard.scan;
 
-import io.cutline.core.data.Batch;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.projection.RunReader;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.util.ArrayUtil;
@@ -68,9 +66,8 @@ final class BestRuns extends IntroSelector {
             if (first > 0) {
                 select(0, size, first);
             }
-            for (int from = first; from < size; from += Batch.TARGET_ROWS) {
-                int[] best = Arrays.copyOfRange(rows, from, Math.min(size, from + Batch.TARGET_ROWS));
-                output.add(run, best, best.length);
+            for (int from = first; from < size; ) {
+                from += output.add(run, rows, from, size);
                 if (!sink.accept(output.build())) {
                     return false;
                 }

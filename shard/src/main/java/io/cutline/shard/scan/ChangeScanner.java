@@ -32,7 +32,7 @@ public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) impl
 
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
-        Pager pager = new Pager((rows, _) -> sink.accept(rows));
+        Pager pager = new Pager(sink.asPages());
         readers.forEach(reader -> pager.add((PartsReader) reader, -1));
         return pager.finish();
     }
@@ -46,7 +46,7 @@ public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) impl
 
     private final class Pager {
         private final Pages sink;
-        private final BatchBuilder page = new BatchBuilder(output);
+        private final BatchBuilder page;
         private final long[] signs = new long[Batch.TARGET_ROWS];
         private long lastSeqNo;
         private long visited;
@@ -54,6 +54,7 @@ public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) impl
 
         Pager(Pages sink) {
             this.sink = sink;
+            page = new BatchBuilder(output, sink.memory());
         }
 
         void add(PartsReader reader, long afterSeqNo) {
@@ -95,13 +96,12 @@ public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) impl
 
         private void add(Part part, int[] rows, int count, int sign) {
             for (int from = 0; from < count && wanted; ) {
-                int taken = Math.min(count - from, signs.length - page.rows());
-                int last = rows[from + taken - 1];
-                lastSeqNo = part.seqNo(last);
-                Arrays.fill(signs, page.rows(), page.rows() + taken, sign);
-                page.add(new Slice(part, 0, last + 1, lastSeqNo), Arrays.copyOfRange(rows, from, from + taken), taken);
+                int last = rows[count - 1];
+                int taken = page.add(new Slice(part, 0, last + 1, part.seqNo(last)), rows, from, count);
                 from += taken;
-                if (page.rows() == signs.length) {
+                lastSeqNo = part.seqNo(rows[from - 1]);
+                Arrays.fill(signs, page.rows() - taken, page.rows(), sign);
+                if (page.isFull()) {
                     send();
                 }
             }

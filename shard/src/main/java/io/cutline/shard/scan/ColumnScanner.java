@@ -1,10 +1,10 @@
 package io.cutline.shard.scan;
 
-import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -54,7 +54,7 @@ public final class ColumnScanner implements Scanner {
         Optional<SortKey> sort =
                 first.filter(key -> spec.columns().get(key.column()).type() != Type.TEXT);
         Optional<KeyedScan> keyed =
-                readers.isEmpty() ? Optional.empty() : KeyedScan.of(filter, readers.getFirst(), fields);
+                readers.isEmpty() ? Optional.empty() : KeyedScan.of(filter, readers.getFirst(), fields, sink.memory());
         if (keyed.isEmpty()) {
             return scanParts(readers, sort, sink);
         }
@@ -94,12 +94,9 @@ public final class ColumnScanner implements Scanner {
     }
 
     private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {
-        BatchBuilder page = new BatchBuilder(output, filter);
+        BatchBuilder page = new BatchBuilder(output, filter, sink.memory());
         for (RunReader run : runs) {
-            boolean more = scan.all(run, (rows, count) -> {
-                page.add(run, rows, count);
-                return page.rows() + Scan.RUN_ROWS <= Batch.TARGET_ROWS || sink.accept(page.build());
-            });
+            boolean more = scan.all(run, (rows, count) -> page.addAll(run, rows, count, sink::accept));
             if (!more) {
                 return false;
             }
@@ -108,30 +105,40 @@ public final class ColumnScanner implements Scanner {
     }
 
     private boolean bestOfRuns(KeyedScan scan, List<RunReader> runs, SortKey key, Rows sink) {
-        return new BestRuns(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output, filter), sink)
+        return new BestRuns(
+                        scan,
+                        fields.apply(key.column()),
+                        Ranking.of(key),
+                        new BatchBuilder(output, filter, sink.memory()),
+                        sink)
                 .run(runs);
     }
 
     private long scanParts(List<ShardReader> readers, Optional<SortKey> sort, Rows sink) {
         List<Slice> slices = Slice.of(readers);
         if (sort.isEmpty()) {
-            return inOrder(slices, (rows, _) -> sink.accept(rows));
+            return inOrder(slices, sink.asPages());
         }
-        Scan scan = new Scan(filter, fields);
+        Scan scan = new Scan(filter, fields, sink.memory());
         SortKey key = sort.get();
-        new BestFirst(scan, fields.apply(key.column()), Ranking.of(key), new BatchBuilder(output, filter), sink)
+        new BestFirst(
+                        scan,
+                        fields.apply(key.column()),
+                        Ranking.of(key),
+                        new BatchBuilder(output, filter, sink.memory()),
+                        sink)
                 .run(slices);
         return scan.visited();
     }
 
     @Override
     public long estimate(List<ShardReader> readers) {
-        return Sample.estimate(new Scan(filter, fields), Slice.of(readers));
+        return Sample.estimate(new Scan(filter, fields, MemoryAccount.small()), Slice.of(readers));
     }
 
     private long inOrder(List<Slice> slices, Pages sink) {
-        Scan scan = new Scan(filter, fields);
-        Pager pager = new Pager(new BatchBuilder(output, filter), sink);
+        Scan scan = new Scan(filter, fields, sink.memory());
+        Pager pager = new Pager(new BatchBuilder(output, filter, sink.memory()), sink);
         for (Slice slice : slices) {
             if (!scan.all(slice, pager)) {
                 return scan.visited();
@@ -141,7 +148,7 @@ public final class ColumnScanner implements Scanner {
         return scan.visited();
     }
 
-    /** Sends a page whenever the next run of rows might overfill it. */
+    /** Sends a page whenever it is full. */
     private static final class Pager implements Scan.Matches {
         private final BatchBuilder page;
         private final Pages sink;
@@ -155,10 +162,15 @@ public final class ColumnScanner implements Scanner {
 
         @Override
         public boolean accept(Slice slice, int[] rows, int count) {
-            page.add(slice, rows, count);
             lastPart = slice.part();
-            lastRow = rows[count - 1];
-            return page.rows() + Scan.RUN_ROWS <= Batch.TARGET_ROWS || send();
+            for (int from = 0; from < count; ) {
+                from += page.add(slice, rows, from, count);
+                lastRow = rows[from - 1];
+                if (page.isFull() && !send()) {
+                    return false;
+                }
+            }
+            return true;
         }
 
         void finish() {

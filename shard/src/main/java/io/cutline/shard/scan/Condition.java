@@ -1,9 +1,11 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
+
 /** One conjunct of a filter, on one column. It never fails, so it may be tested on any row, visible or not. */
 sealed interface Condition permits CodeCondition, Sifted, HasWords {
-    /** Null if no row of the slice can pass. */
-    RowTest bind(Slice slice);
+    /** Null if no row of the slice can pass. The test charges {@code memory} for any text that it reads. */
+    RowTest bind(Slice slice, MemoryAccount memory);
 
     /** Whether it admits a set of values, whose postings can therefore give its rows. */
     default boolean isList() {

@@ -12,7 +12,6 @@ import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.SharedField;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -114,7 +113,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
                 case MATCH ->
                     negated || field.column().equals(Column.ID)
                             ? Optional.empty()
-                            : Optional.of(new HasWords(field, new HashSet<>(Words.split((String) values.getFirst()))));
+                            : Optional.of(new HasWords(field, Words.distinct((String) values.getFirst())));
                 default -> Optional.empty();
             };
         }

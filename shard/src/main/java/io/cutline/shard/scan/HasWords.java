@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.expr.value.Words;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.SharedField;
 import java.util.Arrays;
 import java.util.Set;
@@ -8,9 +9,9 @@ import java.util.Set;
 /** A text column has any of some words. */
 record HasWords(SharedField field, Set<String> words) implements Condition {
     @Override
-    public RowTest bind(Slice slice) {
-        RowTest byReading = RowTest.onText(
-                slice, field, text -> text != null && Words.split(text).stream().anyMatch(words::contains));
+    public RowTest bind(Slice slice, MemoryAccount memory) {
+        RowTest byReading =
+                RowTest.onText(slice, field, memory, text -> text != null && Words.anyMatch(text, words::contains));
         if (!slice.part().hasTerms(field.column().name())) {
             return byReading;
         }

@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Postings;
@@ -10,14 +11,14 @@ import java.util.Set;
 /** A column has one of some values or, if negated, has a value that is none of them. */
 record InList(SharedField field, WantedCodes values, boolean negated) implements CodeCondition {
     @Override
-    public RowTest bind(Slice slice) {
+    public RowTest bind(Slice slice, MemoryAccount memory) {
         if (!negated && field.column().equals(Column.ID)) {
             return ByTerms.bind(slice, field, values.strings());
         }
         Codes codes = slice.codes(field);
         if (codes == null) {
             Set<String> strings = values.strings();
-            return RowTest.onText(slice, field, value -> value != null && strings.contains(value) != negated);
+            return RowTest.onText(slice, field, memory, value -> value != null && strings.contains(value) != negated);
         }
         if (negated) {
             return on(codes);

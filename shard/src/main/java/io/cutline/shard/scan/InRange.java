@@ -1,12 +1,13 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
 /** A column that is not text has a code from {@code low} to {@code high}, inclusive. */
 record InRange(SharedField field, long low, long high) implements CodeCondition {
     @Override
-    public RowTest bind(Slice slice) {
+    public RowTest bind(Slice slice, MemoryAccount memory) {
         return on(slice.codes(field));
     }
 

@@ -1,15 +1,16 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
 /** A column is NULL, or is not. */
 record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     @Override
-    public RowTest bind(Slice slice) {
+    public RowTest bind(Slice slice, MemoryAccount memory) {
         Codes codes = slice.codes(field);
         if (codes == null) {
-            return RowTest.onText(slice, field, value -> (value == null) == wanted);
+            return RowTest.onText(slice, field, memory, value -> (value == null) == wanted);
         }
         return on(codes);
     }

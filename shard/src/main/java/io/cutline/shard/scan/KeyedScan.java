@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
@@ -26,15 +27,16 @@ final class KeyedScan {
     private final int[] rows = new int[Scan.RUN_ROWS];
     private long visited;
 
-    private KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields) {
+    private KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields, MemoryAccount memory) {
         this.keys = keys;
         filter.conditions().forEach(condition -> others.add((CodeCondition) condition));
         others.remove(keys);
-        residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields);
+        residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields, memory);
     }
 
     /** Goes by the filter's most selective list. Empty if it has no such list, or a condition that needs the shards' terms. */
-    static Optional<KeyedScan> of(Filter filter, ShardReader sample, IntFunction<SharedField> fields) {
+    static Optional<KeyedScan> of(
+            Filter filter, ShardReader sample, IntFunction<SharedField> fields, MemoryAccount memory) {
         InList best = null;
         double least = 1.0 / VALUES_PER_KEY;
         for (Condition condition : filter.conditions()) {
@@ -50,7 +52,7 @@ final class KeyedScan {
                 }
             }
         }
-        return Optional.ofNullable(best).map(list -> new KeyedScan(filter, list, fields));
+        return Optional.ofNullable(best).map(list -> new KeyedScan(filter, list, fields, memory));
     }
 
     /** Errs high, and is 0 where it cannot tell. */

@@ -3,6 +3,8 @@ package io.cutline.shard.scan;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Scratch;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
 import java.util.List;
@@ -12,22 +14,29 @@ import java.util.function.IntFunction;
 final class Residue {
     private final Evaluator evaluator;
     private final BatchBuilder inputs;
+    private final Scratch scratch;
 
-    Residue(List<Expr> conjuncts, IntFunction<SharedField> fields) {
+    Residue(List<Expr> conjuncts, IntFunction<SharedField> fields, MemoryAccount memory) {
         Expr condition = Exprs.and(conjuncts);
         List<Integer> used = Exprs.columns(condition).stream().boxed().toList();
         evaluator = Evaluator.compile(Exprs.remap(condition, used::indexOf));
-        inputs = new BatchBuilder(used.stream().map(fields::apply).toList());
+        inputs = new BatchBuilder(used.stream().map(fields::apply).toList(), memory);
+        scratch = new Scratch(memory);
     }
 
     /** Keeps, in place, the rows that pass, and counts them. */
     int keep(RowValues slice, int[] rows, int count) {
-        inputs.add(slice, rows, count);
         int[] passed = new int[count];
-        int kept = evaluator.select(inputs.build(), passed);
-        for (int i = 0; i < kept; i++) {
-            rows[i] = rows[passed[i]];
+        int kept = 0;
+        for (int from = 0; from < count; ) {
+            int taken = inputs.add(slice, rows, from, count);
+            int passing = evaluator.select(inputs.build(), passed, scratch);
+            for (int i = 0; i < passing; i++) {
+                rows[kept++] = rows[from + passed[i]];
+            }
+            from += taken;
         }
+        inputs.release();
         return kept;
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
@@ -65,7 +66,7 @@ interface RowTest {
     }
 
     /** The slow way, for text without codes. A value may be null. */
-    static RowTest onText(Slice slice, SharedField field, Predicate<String> passes) {
-        return new UncodedText(slice, field, passes);
+    static RowTest onText(Slice slice, SharedField field, MemoryAccount memory, Predicate<String> passes) {
+        return new UncodedText(slice, field, memory, passes);
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
@@ -23,14 +24,16 @@ final class Scan {
     private final boolean selectsByOneList;
 
     private final Residue residue;
+    private final MemoryAccount memory;
     private final int[] rows = new int[RUN_ROWS];
     private final RowSet listed = new RowSet();
     private long visited;
 
-    Scan(Filter filter, IntFunction<SharedField> fields) {
+    Scan(Filter filter, IntFunction<SharedField> fields, MemoryAccount memory) {
+        this.memory = memory;
         this.conditions = filter.conditions();
         this.selectsByOneList = filter.selectsByOneList();
-        this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields);
+        this.residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields, memory);
     }
 
     long visited() {
@@ -39,7 +42,7 @@ final class Scan {
 
     /** Null if no row of the slice can pass. */
     SliceFilter bind(Slice slice) {
-        return SliceFilter.bind(conditions, slice);
+        return SliceFilter.bind(conditions, slice, memory);
     }
 
     /** Gives all the slice's matches. This and the methods below return false once {@code out} has, and the scan is then over. */

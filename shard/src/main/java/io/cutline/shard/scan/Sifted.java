@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
@@ -30,10 +31,11 @@ final class Sifted implements Condition {
     }
 
     @Override
-    public RowTest bind(Slice slice) {
+    public RowTest bind(Slice slice, MemoryAccount memory) {
         Codes codes = slice.codes(field);
         return codes == null
-                ? RowTest.onText(slice, field, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
+                ? RowTest.onText(
+                        slice, field, memory, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
                 : new Passing(slice, codes);
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.apache.lucene.util.Bits;
 
@@ -46,9 +47,9 @@ record Slice(Part part, int from, int to, long seqNo) implements RowValues {
     }
 
     @Override
-    public void readText(SharedField field, int[] rows, int count, Object[] into, int offset) {
+    public int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
         try {
-            part.readText(field.column(), rows, count, into, offset);
+            return part.readText(field.column(), rows, count, into, offset, admits);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,12 +28,12 @@ final class SliceFilter {
     }
 
     /** Null if no row of the slice can pass. */
-    static SliceFilter bind(List<Condition> conditions, Slice slice) {
+    static SliceFilter bind(List<Condition> conditions, Slice slice, MemoryAccount memory) {
         RowTest[] tests = new RowTest[conditions.size()];
         int leader = tests.length == 0 ? -1 : 0;
         double leadersShare = Double.POSITIVE_INFINITY;
         for (int i = 0; i < tests.length; i++) {
-            tests[i] = conditions.get(i).bind(slice);
+            tests[i] = conditions.get(i).bind(slice, memory);
             if (tests[i] == null) {
                 return null;
             }

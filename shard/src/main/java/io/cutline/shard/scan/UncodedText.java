@@ -1,6 +1,9 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.data.Vector;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.SharedField;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -17,10 +20,12 @@ final class UncodedText implements RowTest {
     private final Slice slice;
     private final SharedField field;
     private final Predicate<String> passes;
+    private final MemoryAccount memory;
     private long rowsRead;
     private Optional<Bits> passing = Optional.empty();
 
-    UncodedText(Slice slice, SharedField field, Predicate<String> passes) {
+    UncodedText(Slice slice, SharedField field, MemoryAccount memory, Predicate<String> passes) {
+        this.memory = memory;
         this.slice = slice;
         this.field = field;
         this.passes = passes;
@@ -44,8 +49,16 @@ final class UncodedText implements RowTest {
     }
 
     private IntPredicate read(int[] rows, int count) {
-        Object[] values = new Object[count];
-        slice.readText(field, rows, count, values, 0);
-        return i -> passes.test((String) values[i]);
+        boolean[] passed = new boolean[count];
+        BatchBuilder values = new BatchBuilder(List.of(field), memory);
+        for (int from = 0; from < count; ) {
+            int taken = values.add(slice, rows, from, count);
+            Vector texts = values.build().column(0);
+            for (int i = 0; i < taken; i++) {
+                passed[from++] = passes.test((String) texts.get(i));
+            }
+        }
+        values.release();
+        return i -> passed[i];
     }
 }

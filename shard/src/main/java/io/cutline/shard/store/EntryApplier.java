@@ -16,11 +16,18 @@ import java.util.Optional;
 
 /** Applies the writes of one log entry to a view's open tail. A write is checked in full before it changes anything. */
 final class EntryApplier {
+    /**
+     * A tail is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
+     * entry's updates are refused. It is the same on every node, whatever its heap, since all copies must refuse alike.
+     */
+    private static final long MOST_REWRITTEN_BYTES = 32 << 20;
+
     private final View view;
     private final DocumentParser parser;
     private final long term;
     private Progress progress;
     private Change lastChange;
+    private long rewrittenBytes;
 
     EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
         this.view = view;
@@ -74,7 +81,17 @@ final class EntryApplier {
         if (!(old instanceof Newest.Row row)) {
             return put(update.id(), old, update.upsert().orElseThrow());
         }
-        byte[] source = patch.applyTo(row.part().source(row.row()));
+        if (rewrittenBytes > MOST_REWRITTEN_BYTES) {
+            throw ErrorCode.OVERLOADED.error(
+                    "[",
+                    update.id(),
+                    "]: the updates before it have rewritten ",
+                    MOST_REWRITTEN_BYTES >> 20,
+                    " MB of this shard's documents at once; send it again");
+        }
+        byte[] before = row.part().source(row.row());
+        rewrittenBytes += before.length;
+        byte[] source = patch.applyTo(before);
         return put(update.id(), old, source, parser.parsePatched(source, update.doc()));
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.aggregate;
 
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.AggregateCall;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ abstract class BoxedAccumulator extends CountingAccumulator {
     private static final int BYTES_PER_VALUE = 64;
 
     private Object[] kept = new Object[0];
-    private long textBytes;
+    private long valueBytes;
 
     BoxedAccumulator(AggregateCall call) {
         super(call);
@@ -30,13 +31,9 @@ abstract class BoxedAccumulator extends CountingAccumulator {
                 Object earlier = kept[groups[row]];
                 Object combined = earlier == null ? values.get(row) : combine(earlier, values.get(row));
                 kept[groups[row]] = combined;
-                textBytes += textBytes(combined) - textBytes(earlier);
+                valueBytes += ObjectVector.widthOf(combined) - ObjectVector.widthOf(earlier);
             }
         }
-    }
-
-    private static long textBytes(Object value) {
-        return value instanceof String text ? 2L * text.length() : 0;
     }
 
     @Override
@@ -56,6 +53,6 @@ abstract class BoxedAccumulator extends CountingAccumulator {
 
     @Override
     public final long sizeInBytes() {
-        return (long) BYTES_PER_VALUE * kept.length + textBytes;
+        return (long) BYTES_PER_VALUE * kept.length + valueBytes;
     }
 }

@@ -27,7 +27,23 @@ final class Compiler {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
             case Expr.Param _, Expr.Subresult _ -> throw new IllegalArgumentException("unbound " + expr);
-            case Expr.Call call -> compileCall(call);
+            case Expr.Call call -> dropsObjects(call) ? releasing(compileCall(call)) : compileCall(call);
+        };
+    }
+
+    /** Whether it computes text or numerics only to give a number or a truth value. */
+    private static boolean dropsObjects(Expr.Call call) {
+        return call.type().storage() != Type.Storage.OBJECT
+                && call.args().stream()
+                        .anyMatch(arg -> arg instanceof Expr.Call && arg.type().storage() == Type.Storage.OBJECT);
+    }
+
+    private static Node releasing(Node node) {
+        return rows -> {
+            long before = rows.scratch().heldBytes();
+            Vector result = node.evaluate(rows);
+            rows.scratch().release(rows.scratch().heldBytes() - before);
+            return result;
         };
     }
 

@@ -2,6 +2,7 @@ package io.cutline.core.expr.eval;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
@@ -15,9 +16,11 @@ import java.util.Optional;
 /**
  * Simplifies an expression to one that gives the same value on every row where it gave one before.
  *
- * <p>A constant part that raises an error is left in place, to raise it only if a row gets there.
+ * <p>A constant part that raises an error is left in place, to raise it only if a row gets there. So is one whose value is
+ * far larger than its arguments: a plan is kept and copied, and no query's memory is charged for that.
  */
 public final class Folding {
+    private static final int MOST_GROWTH_BYTES = 512;
     private static final Batch ONE_ROW = new Batch(1, List.of());
 
     private Folding() {}
@@ -78,13 +81,17 @@ public final class Folding {
 
     private static Expr evaluate(Expr.Call call) {
         try {
-            return new Expr.Literal(Compiler.compile(call).evaluate(Rows.all(ONE_ROW)));
+            Expr.Literal folded = new Expr.Literal(Evaluator.compile(call).evaluate(ONE_ROW));
+            long before = call.args().stream()
+                    .mapToLong(arg -> ObjectVector.widthOf(((Expr.Literal) arg).value()))
+                    .sum();
+            return ObjectVector.widthOf(folded.value()) - before <= MOST_GROWTH_BYTES ? folded : call;
         } catch (CutlineException _) {
             return call;
         }
     }
 
-    /** Had a call on constants not failed, it would be a literal by now. */
+    /** Had a call on constants not failed or grown, it would be a literal by now. */
     private static boolean isFailingConstant(Expr expr) {
         return expr instanceof Expr.Call call
                 && call.op() != Op.NOW

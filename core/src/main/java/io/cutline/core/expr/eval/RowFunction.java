@@ -1,6 +1,7 @@
 package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
@@ -13,15 +14,25 @@ import io.cutline.core.wire.Tags;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 
-/** Calls a function once for each row. A strict one is not called for a row that has a NULL argument. */
-record RowFunction(Type type, boolean strict, List<Node> args, Body body) implements Node {
+/**
+ * Calls a function once for each row. A strict one is not called for a row that has a NULL argument.
+ *
+ * @param growth see {@link TextFunctions#growth}
+ */
+record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLongFunction<Args> growth) implements Node {
+    /** For each character that a function reads or adds: two bytes in its result, and as many in a buffer on the way. */
+    private static final int WORKING_BYTES_PER_CHAR = 4;
+
+    private static final int BYTES_PER_OBJECT = 48;
+
     interface Body {
         Object apply(Args args);
     }
 
     static Node of(Expr.Call call, List<Node> args) {
-        return new RowFunction(call.type(), Exprs.isStrict(call.op()), args, bodyOf(call));
+        return new RowFunction(call.type(), Exprs.isStrict(call.op()), args, bodyOf(call), TextFunctions.growth(call));
     }
 
     private static Body bodyOf(Expr.Call call) {
@@ -71,24 +82,41 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body) implem
 
     @Override
     public Vector evaluate(Rows rows) {
+        // A call on constants is here because its result was too large to fold. Its rows can share one.
+        if (rows.count() > 1 && args.stream().allMatch(Constant.class::isInstance)) {
+            return new Constant(evaluate(rows.subset(new int[1], 1))).evaluate(rows);
+        }
+        Scratch scratch = rows.scratch();
+        long heldBefore = scratch.heldBytes();
+        scratch.hold((long) Long.BYTES * rows.count() * args.size());
         Vector[] columns = new Vector[args.size()];
         Arrays.setAll(columns, i -> args.get(i).evaluate(rows));
+        long argumentBytes = scratch.heldBytes() - heldBefore;
         Args current = new Args(new Object[columns.length]);
         VectorBuilder result = new VectorBuilder(type, rows.count());
-        long growth = 0;
         for (int row = 0; row < rows.count(); row++) {
             boolean anyNull = false;
+            long chars = 0;
             for (int i = 0; i < columns.length; i++) {
                 current.values()[i] = columns[i].get(row);
                 anyNull |= current.get(i) == null;
-                growth -= length(current.get(i));
+                chars += length(current.get(i));
             }
-            Object value = strict && anyNull ? null : body.apply(current);
-            growth += length(value);
-            Strings.checkGrowth(growth);
-            result.add(value);
+            result.add(strict && anyNull ? null : apply(current, chars, scratch));
         }
+        scratch.release(argumentBytes);
         return result.build();
+    }
+
+    private Object apply(Args row, long chars, Scratch scratch) {
+        long addedChars = Math.max(0, growth.applyAsLong(row));
+        Strings.checkGrowth(addedChars);
+        scratch.makeRoom(WORKING_BYTES_PER_CHAR * (chars + addedChars));
+        Object value = body.apply(row);
+        if (type.storage() == Type.Storage.OBJECT) {
+            scratch.hold(BYTES_PER_OBJECT + ObjectVector.widthOf(value));
+        }
+        return value;
     }
 
     private static int length(Object value) {

@@ -5,10 +5,7 @@ import io.cutline.core.data.Vector;
 import java.util.Arrays;
 
 /** The rows of a batch that are being evaluated: the first {@code count} of {@code picked}, or all when that is null. */
-record Rows(Batch batch, int[] picked, int count) {
-    static Rows all(Batch batch) {
-        return new Rows(batch, null, batch.rows());
-    }
+record Rows(Batch batch, int[] picked, int count, Scratch scratch) {
 
     Vector column(int index) {
         return picked == null ? batch.column(index) : batch.column(index).gather(picked, count);
@@ -23,7 +20,7 @@ record Rows(Batch batch, int[] picked, int count) {
         for (int i = 0; i < size; i++) {
             rows[i] = picked == null ? places[i] : picked[places[i]];
         }
-        return new Rows(batch, rows, size);
+        return new Rows(batch, rows, size, scratch);
     }
 
     /** The place of every row. */

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
@@ -8,14 +9,14 @@ import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Words;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The functions on text. */
 final class TextFunctions {
@@ -56,6 +57,35 @@ final class TextFunctions {
         return Optional.ofNullable(body);
     }
 
+    /**
+     * How many characters a call may need for a row, beyond those of its text arguments. A function that can make its result much
+     * longer than its arguments must be here, so that the memory is charged first.
+     */
+    static ToLongFunction<Args> growth(Expr.Call call) {
+        return switch (call.op()) {
+            case REPEAT -> a -> a.text(0).length() * (a.whole(1) - 1);
+            case LPAD, RPAD -> a -> a.textOrSpace(2).isEmpty() ? 0 : a.whole(1);
+            case REPLACE -> a -> Strings.growthOfReplace(a.text(0), a.text(1), a.text(2));
+            case CONCAT -> TextFunctions::digits;
+            case CONCAT_WS -> a -> a.get(0) == null ? 0 : digits(a) + a.text(0).length() * (a.count() - 2L);
+            // A pattern is compiled through three arrays of code points.
+            case LIKE, ILIKE, MATCH ->
+                call.arg(1) instanceof Expr.Literal
+                        ? _ -> 0
+                        : a -> 3L * a.text(1).length();
+            case LIKE_ESCAPE -> a -> 3L * a.text(0).length();
+            default -> _ -> 0;
+        };
+    }
+
+    private static long digits(Args a) {
+        long digits = 0;
+        for (Object value : a.values()) {
+            digits += value instanceof BigDecimal ? ObjectVector.widthOf(value) : 0;
+        }
+        return digits;
+    }
+
     /** Tests the first argument by the second, which is prepared only once if it is a literal. */
     private static Body test(Expr.Call call, Function<String, Predicate<String>> prepare) {
         if (call.arg(1) instanceof Expr.Literal literal && literal.value() instanceof String constant) {
@@ -66,8 +96,8 @@ final class TextFunctions {
     }
 
     private static Predicate<String> hasAnyWordOf(String words) {
-        Set<String> wanted = new HashSet<>(Words.split(words));
-        return text -> !Collections.disjoint(wanted, Words.split(text));
+        Set<String> wanted = Words.distinct(words);
+        return text -> Words.anyMatch(text, wanted::contains);
     }
 
     private static String join(String separator, Expr.Call call, Args a, int first) {

@@ -4,13 +4,11 @@ import io.cutline.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
 
 /** Text functions. Positions count code points from 1, and under the C collation only ASCII letters have a case. */
 public final class Strings {
-    /** The most that functions may lengthen a value, or a batch of values, so that no call can fill the heap. */
+    /** The most that functions may lengthen a value, in characters, whatever memory there is. */
     public static final int MAX_GROWTH = 64 << 20;
 
     private Strings() {}
@@ -106,17 +104,17 @@ public final class Strings {
     }
 
     public static String repeat(String text, long times) {
-        checkGrowth(text.length() * (times - 1));
+
         return text.repeat((int) Math.max(times, 0));
     }
 
     public static String replace(String text, String from, String to) {
-        if (from.isEmpty()) {
-            return text;
-        }
-        List<String> parts = split(text, from);
-        checkGrowth((parts.size() - 1L) * (to.length() - from.length()));
-        return String.join(to, parts);
+        return from.isEmpty() ? text : text.replace(from, to);
+    }
+
+    /** How many characters {@link #replace} adds, or 0. */
+    public static long growthOfReplace(String text, String from, String to) {
+        return to.length() <= from.length() ? 0 : occurrences(text, from) * (to.length() - from.length());
     }
 
     public static String translate(String text, String from, String to) {
@@ -133,20 +131,25 @@ public final class Strings {
         if (field == 0) {
             throw ErrorCode.BAD_REQUEST.error("field position must not be zero");
         }
-        List<String> parts = separator.isEmpty() ? List.of(text) : split(text, separator);
-        long index = field > 0 ? field - 1 : parts.size() + field;
-        return index >= 0 && index < parts.size() ? parts.get((int) index) : "";
+        long separators = occurrences(text, separator);
+        long index = field > 0 ? field - 1 : separators + 1 + field;
+        if (index < 0 || index > separators) {
+            return "";
+        }
+        int begin = 0;
+        for (long passed = 0; passed < index; passed++) {
+            begin = text.indexOf(separator, begin) + separator.length();
+        }
+        return text.substring(begin, index == separators ? text.length() : text.indexOf(separator, begin));
     }
 
-    private static List<String> split(String text, String separator) {
-        List<String> parts = new ArrayList<>();
-        int begin = 0;
-        for (int end = text.indexOf(separator); end >= 0; end = text.indexOf(separator, begin)) {
-            parts.add(text.substring(begin, end));
-            begin = end + separator.length();
+    /** Those that do not overlap, from the left. An empty part has none. */
+    private static long occurrences(String text, String part) {
+        long count = 0;
+        for (int at = part.isEmpty() ? -1 : text.indexOf(part); at >= 0; at = text.indexOf(part, at + part.length())) {
+            count++;
         }
-        parts.add(text.substring(begin));
-        return parts;
+        return count;
     }
 
     public static String character(long codePoint) {

@@ -14,6 +14,7 @@ import io.cutline.core.expr.typing.Instants;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.Zone;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,10 +72,42 @@ class EvaluatorTest {
 
     @Test
     void textThatWouldFillTheHeapIsRefused() {
-        Expr times = typing.function("coalesce", List.of(typing.operator("*", N, Typing.number("5000000")), N));
+        Expr times = typing.function("coalesce", List.of(typing.operator("*", N, Typing.number("50000000")), N));
 
         assertThatThrownBy(() -> values(typing.function("repeat", List.of(Typing.string("x"), times))))
                 .hasMessage("requested length too large");
+    }
+
+    @Test
+    void wideResultsComeAFewRowsAtATimeAndAreChargedFirst() {
+        Expr wide = typing.function(
+                "repeat", List.of(Typing.string("x"), typing.operator("*", N, Typing.number("500000"))));
+        long[] charged = {0};
+        List<Object> lengths = new ArrayList<>();
+        Evaluator.project(List.of(Evaluator.compile(wide)), BATCH, new Scratch(bytes -> charged[0] += bytes), piece -> {
+            assertThat(piece.rows() == 1 || piece.sizeInBytes() < 3 * Batch.TARGET_BYTES)
+                    .isTrue();
+            assertThat(charged[0]).isGreaterThan(piece.sizeInBytes() - Batch.TARGET_BYTES);
+            for (int row = 0; row < piece.rows(); row++) {
+                lengths.add(piece.column(0).get(row) instanceof String text ? text.length() : null);
+            }
+            return true;
+        });
+        assertThat(lengths).containsExactly(1_000_000, 0, null, 0, 1_500_000, 0, 6_000_000);
+        assertThat(charged[0]).isZero();
+
+        int[] selected = new int[BATCH.rows()];
+        int count = Evaluator.compile(typing.operator("<>", wide, Typing.string("")))
+                .select(BATCH, selected, new Scratch(_ -> {}));
+        assertThat(Arrays.copyOf(selected, count)).containsExactly(0, 4, 6);
+    }
+
+    @Test
+    void aConstantThatGrowsMuchIsNotFolded() {
+        Expr large = typing.function("repeat", List.of(Typing.string("x"), Typing.number("100000")));
+
+        assertThat(Folding.fold(large)).isInstanceOf(Expr.Call.class);
+        assertThat(values(large)).hasSize(BATCH.rows()).containsOnly("x".repeat(100_000));
     }
 
     private static List<Object> values(Expr expr) {

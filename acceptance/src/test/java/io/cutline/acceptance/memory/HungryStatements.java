@@ -1,0 +1,126 @@
+package io.cutline.acceptance.memory;
+
+import java.util.Collections;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Random statements over the indices of {@link HungryTest}, which all have a number {@code n} and texts {@code k} and {@code body}. */
+record HungryStatements(RandomGenerator random) {
+    String next() {
+        String table = pick("tiny", "tiny", "wide", "huge", "changing");
+        String from = " FROM " + table + " a";
+        String joined = from
+                + pick(" CROSS JOIN ", ", ")
+                + "(SELECT body AS other FROM " + pick("wide", "huge", "tiny") + " WHERE n < " + pick(1, 3, 100)
+                + ") b";
+        String text = text(random.nextInt(4));
+        return switch (random.nextInt(22)) {
+            case 0 -> "SELECT " + text + from + pick("", " LIMIT 3");
+            case 1 -> "SELECT max(length(" + text + "))" + from;
+            case 2 -> "SELECT count(*)" + from + " WHERE " + condition();
+            case 3 ->
+                "SELECT " + text + from + " ORDER BY " + pick("1", "n DESC", "md5(k)")
+                        + pick("", " LIMIT 1", " LIMIT 1000");
+            case 4 -> "SELECT DISTINCT " + text + " || n" + from;
+            case 5 -> "SELECT count(DISTINCT " + text + " || n)" + from;
+            case 6 -> "SELECT n, max(" + text + "), min(" + number() + ")" + from + " GROUP BY n";
+            case 7 -> "SELECT " + list(pick(30, 1600), _ -> pick("body", "n + 1", "k || n", "_source")) + from;
+            case 8 ->
+                "SELECT " + list(pick(30, 800), i -> pick("sum(n + ", "count(DISTINCT n + ", "max(k || ") + i + ")")
+                        + from + " GROUP BY n";
+            case 9 ->
+                "SELECT " + pick("other, n", "other || k", "max(length(other || k))", "DISTINCT other, k") + joined;
+            case 10 -> "SELECT count(*)" + joined + " WHERE strpos(lower(other), " + text + ") > 0";
+            case 11 -> "SELECT other, k" + joined + " ORDER BY n" + pick("", " LIMIT 1");
+            case 12 ->
+                "SELECT count(*)" + from + " JOIN (SELECT " + text(2) + " AS t FROM " + table + ") b ON b.t = " + text;
+            case 13 -> "SELECT " + list(pick(1, 40, 1600), _ -> constant()) + pick("", from);
+            case 14 -> "SELECT max(t) FROM (VALUES " + list(pick(10, 3000), _ -> "(" + constant() + ")") + ") v(t)";
+            case 15 -> "SELECT count(*)" + from + " WHERE body IN (" + list(pick(10, 3000), _ -> constant()) + ")";
+            case 16 ->
+                "SELECT " + pick("", "DISTINCT ") + list(pick(1, 200), _ -> number()) + from + pick("", " ORDER BY 1");
+            case 17 -> "SELECT length(concat(" + repeated(pick(20, 90), pick("body", "k", "k || n")) + "))" + from;
+            case 18 ->
+                "SELECT "
+                        + list(
+                                pick(2, 60),
+                                i -> "(SELECT max(body) FROM " + pick("wide", "huge") + " WHERE n > -" + i + ")")
+                        + from;
+            case 19 -> doubled(pick(10, 16), from);
+            case 20 ->
+                "SELECT a.k, b.k, c.body FROM tiny a, tiny b, " + table + " c"
+                        + pick(" ORDER BY 2, 1", " GROUP BY 1, 2, 3");
+            default ->
+                "SELECT count(*)" + from + " WHERE n IN ("
+                        + list(pick(10, 20_000), i -> (i + 1) + pick("e131000", "e-16000")) + ")";
+        };
+    }
+
+    private String text(int depth) {
+        if (depth == 0) {
+            return pick("k", "body", "body", "_source");
+        }
+        String inner = text(depth - 1);
+        return switch (random.nextInt(9)) {
+            case 0 -> "repeat(" + inner + ", " + size() + ")";
+            case 1 -> pick("lpad(", "rpad(") + inner + ", " + size() + ", " + pick("'x'", "'😀'", "k") + ")";
+            case 2 ->
+                "replace(" + inner + ", " + pick("'x'", "' '", "'1'") + ", "
+                        + pick("''", "'xxxxxxxx'", "body", constant()) + ")";
+            case 3 -> "(" + inner + " || " + pick(constant(), text(depth - 1)) + ")";
+            case 4 -> pick("upper(", "reverse(", "initcap(", "md5(") + inner + ")";
+            case 5 -> "concat_ws(" + inner + ", " + repeated(pick(3, 80), "n") + ")";
+            case 6 -> "split_part(" + inner + ", " + pick("'x'", "' '") + ", -2)";
+            case 7 -> "CASE WHEN n % 1000 = 999 THEN " + constant() + " || k ELSE " + inner + " END";
+            default -> "(" + number() + ")::text";
+        };
+    }
+
+    private String condition() {
+        String text = text(random.nextInt(3));
+        return pick(
+                text + " LIKE '%needle%'",
+                "k ILIKE " + text,
+                text + " = " + constant(),
+                text + " IS NULL",
+                "match(body, 'needle w7')",
+                text + " IN (SELECT body FROM wide)",
+                "(" + text + ")::bigint > 0");
+    }
+
+    private String number() {
+        return pick("n * 1e131000", "(n + 1e60000) * 1e60000", "n + 1e-16000", "power(10::numeric, 20000) + n");
+    }
+
+    private String constant() {
+        return "repeat(" + pick("'x'", "'é€'") + ", " + size() + ")";
+    }
+
+    /** Each level doubles the text. */
+    private static String doubled(int levels, String from) {
+        String query = "SELECT body AS t" + from;
+        for (int level = 0; level < levels; level++) {
+            query = "SELECT t || t AS t FROM (" + query + ") d";
+        }
+        return query;
+    }
+
+    private int size() {
+        return pick(3, 200, 5_000, 100_000, 1_000_000, 10_000_000, 30_000_000, 2_000_000_000);
+    }
+
+    private static String repeated(int count, String item) {
+        return String.join(", ", Collections.nCopies(count, item));
+    }
+
+    private static String list(int count, IntFunction<String> item) {
+        return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(", "));
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}

@@ -1,0 +1,180 @@
+package io.cutline.acceptance.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.harness.client.RestClient;
+import io.cutline.harness.local.LocalCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/**
+ * No statement or document may end a node that has a heap of 1 GB. For a longer hunt, set {@code -Dhungry.seed} and {@code
+ * -Dhungry.rounds}.
+ */
+class HungryTest {
+    private static final int NODES = 3;
+    private static final int TINY_ROWS = 5_000;
+    private static final int WIDE_ROWS = 60;
+    private static final int WIDE_CHARACTERS = 1_000_000;
+    private static final int HUGE_CHARACTERS = 15_000_000;
+    private static final int STATEMENTS_AT_ONCE = 8;
+    private static final int ROWS_READ = 20;
+
+    /** Done, a limit, a timeout, a value out of range, or a cluster that is too busy. Never a bug, or a lost connection. */
+    private static final String ACCEPTABLE =
+            "ok|(53000|53100|54...|57014|22...|58000) .*|53200 .*cutline\\.\\w*query_memory.*";
+
+    private static LocalCluster cluster;
+
+    @BeforeAll
+    static void load() {
+        cluster = LocalCluster.ofNodes(NODES).heap("1g").start();
+        create("tiny", 3, TINY_ROWS, n -> "x " + n);
+        create("wide", 2, WIDE_ROWS, n -> "x".repeat(WIDE_CHARACTERS - 4) + (1000 + n));
+        create("huge", 2, 2, _ -> "x".repeat(HUGE_CHARACTERS));
+        create("changing", 2, 0, _ -> "");
+        cluster.awaitGreen();
+        cluster.rest(0).post("/_refresh", "").require();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void allMemoryIsGivenBack() {
+        for (int node = 0; node < NODES; node++) {
+            RestClient rest = cluster.rest(node);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> rest.get("/metrics").body().contains("\ncutline_query_memory_bytes 0.0"));
+        }
+    }
+
+    @Test
+    void whatFitsAFewRowsAtATimeIsAnswered() {
+        String joined = " FROM tiny t JOIN wide w ON w.n = t.n / 10000";
+        assertThat(answer("SELECT max(length(repeat('x', 1000000) || k)) FROM tiny"))
+                .isEqualTo("[[1000005]]");
+        assertThat(answer("SELECT count(*) FROM tiny WHERE strpos(lpad(k, 300000, 'y'), 'k499') > 0"))
+                .isEqualTo("[[11]]");
+        assertThat(answer("SELECT max(length(w.body || t.k))" + joined)).isEqualTo("[[1000005]]");
+        assertThat(answer("SELECT n, length(b) FROM (SELECT t.n, w.body AS b" + joined + " ORDER BY 1 DESC LIMIT 1) l"))
+                .isEqualTo("[[4999,1000000]]");
+        assertThat(answer("SELECT count(*) FROM wide WHERE _source LIKE '%x1042%' AND body IS NOT NULL"))
+                .isEqualTo("[[1]]");
+        assertThat(answer("SELECT count(DISTINCT rpad(k, 50000)) FROM tiny")).isEqualTo("[[5000]]");
+        assertThat(answer("SELECT sum(length(upper(body))) FROM huge")).isEqualTo("[[30000000]]");
+        assertThat(outcome(0, "SELECT repeat(k, 200000) FROM tiny", "1min")).isEqualTo("ok");
+    }
+
+    @Test
+    void aRowThatCannotFitFailsAloneAndNamesTheSetting() {
+        String columns = "repeat(body, 30) || 1" + ", repeat(body, 30) || 2".repeat(40);
+
+        assertThat(outcome(0, "SELECT " + columns + " FROM wide", "1min"))
+                .startsWith("53200")
+                .contains("query_memory");
+        assertThat(answer("SELECT count(*) FROM wide")).isEqualTo("[[" + WIDE_ROWS + "]]");
+    }
+
+    @Test
+    void noMixOfStatementsAndDocumentsEndsANode() {
+        long seed = Long.getLong("hungry.seed", 1);
+        for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {
+            Random random = new Random(seed * 1_000_003 + round);
+            List<String> sent = new ArrayList<>();
+            List<CompletableFuture<String>> outcomes = new ArrayList<>();
+            for (int i = 0; i < STATEMENTS_AT_ONCE; i++) {
+                String query = new HungryStatements(random).next();
+                int node = random.nextInt(NODES);
+                sent.add(query);
+                outcomes.add(start(() -> outcome(node, query, "2s")));
+            }
+            for (int i = 0; i < 2; i++) {
+                String bulk = new HungryDocuments(random).nextBulk();
+                RestClient rest = cluster.rest(random.nextInt(NODES));
+                sent.add(bulk);
+                outcomes.add(start(() -> rest.bulk(bulk).status() == 500 ? "a bug" : "ok"));
+            }
+            List<String> ended = outcomes.stream().map(CompletableFuture::join).toList();
+            StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
+            for (int i = 0; i < sent.size(); i++) {
+                story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
+            }
+            if (Boolean.getBoolean("hungry.verbose")) {
+                System.out.println(story);
+            }
+            assertThat(cluster.nodes())
+                    .as("%s", story)
+                    .allMatch(node -> ProcessHandle.of(node.pid()).isPresent());
+            assertThat(ended.stream().map(HungryTest::brief))
+                    .as("%s", story)
+                    .allMatch(each -> each.matches(ACCEPTABLE));
+        }
+    }
+
+    private static CompletableFuture<String> start(Supplier<String> request) {
+        return CompletableFuture.supplyAsync(request, Thread::startVirtualThread)
+                .exceptionally(Throwable::toString);
+    }
+
+    private static String brief(String text) {
+        return text.substring(0, Math.min(text.length(), 300)).replace('\n', ' ');
+    }
+
+    private static String answer(String query) {
+        return cluster.rest(0).sql(query).require().get("rows").toString();
+    }
+
+    /** Reads the first rows, one at a time, and leaves. */
+    private static String outcome(int node, String query, String timeout) {
+        try (Connection connection = cluster.connect(node);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = '" + timeout + "'");
+            connection.setAutoCommit(false);
+            statement.setFetchSize(1);
+            statement.setMaxRows(ROWS_READ);
+            for (ResultSet rows = statement.executeQuery(query); rows.next(); ) {
+                rows.getBytes(1);
+            }
+            return "ok";
+        } catch (SQLException e) {
+            return e.getSQLState() + " " + e.getMessage();
+        }
+    }
+
+    private static void create(String index, int shards, int rows, IntFunction<String> body) {
+        RestClient rest = cluster.rest(0);
+        rest.put("/" + index, """
+                {"settings": {"number_of_shards": %d, "number_of_replicas": 2},
+                 "mappings": {"properties": {"n": {"type": "long"}, "k": {"type": "keyword"}, "body": {"type": "text"}}}}""".formatted(shards)).require();
+        StringBuilder bulk = new StringBuilder();
+        for (int n = 0; n < rows; n++) {
+            bulk.append("""
+                    {"index": {"_index": "%s", "_id": "%d"}}
+                    {"n": %d, "k": "k%d", "body": "%s"}
+                    """.formatted(index, n, n, n, body.apply(n)));
+            if (n == rows - 1 || bulk.length() > 4 * WIDE_CHARACTERS) {
+                JsonNode reply = rest.bulk(bulk.toString()).require();
+                assertThat(reply.get("errors").asBoolean()).as(reply::toString).isFalse();
+                bulk.setLength(0);
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** How code that allocates for a query tells that query's budget beforehand. */
+package io.cutline.core.memory;

@@ -1,0 +1,108 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a shard holds at once is bounded in bytes, however wide its documents are. */
+class WideDocumentsTest {
+    private static final int ROWS = 3_000;
+
+    @Test
+    void aScanEndsItsPagesEarlyAndCanGoOnFromEach(@TempDir Path folder) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            for (int n = 0; n < ROWS; n++) {
+                one.apply(List.of(index("d" + n, source(n))));
+                if (n == ROWS / 2) {
+                    one.settle(100);
+                }
+            }
+            Expr hasPad =
+                    Exprs.call(Op.LIKE, Type.BOOLEAN, new Expr.Ref(1, Type.TEXT), new Expr.Literal(Type.TEXT, "%pad%"));
+            var spec = new ScanSpec(
+                    List.of(OneShard.COLUMNS.get(2), Column.SOURCE, Column.ID), hasPad, List.of(), List.of(0, 2, 1));
+            List<List<Object>> rows = new ArrayList<>();
+            try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
+                for (long[] after = {-1}; rows.size() < ROWS; ) {
+                    one.store.scanner(OneShard.INDEX, spec).scan(reader, after[0], (page, through) -> {
+                        assertThat(page.sizeInBytes()).isLessThan(2L * Batch.TARGET_BYTES);
+                        IntStream.range(0, page.rows()).mapToObj(page::row).forEach(rows::add);
+                        after[0] = through;
+                        return false;
+                    });
+                }
+            }
+            for (int n = 0; n < ROWS; n++) {
+                assertThat(rows.get(n))
+                        .isEqualTo(Arrays.asList(n % 3 == 0 ? null : (Object) (long) n, "d" + n, source(n)));
+            }
+        }
+    }
+
+    @Test
+    void tinyUpdatesCannotRewriteAWideDocumentWithoutEnd(@TempDir Path folder) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.apply(List.of(index("d", "{\"pad\":\"" + "x".repeat(4 << 20) + "\"}")));
+            Write update = new Write.Update(
+                    "d", "{\"n\":1}".getBytes(StandardCharsets.UTF_8), Optional.empty(), Optional.empty());
+
+            List<WriteResult> results = apply(one, Collections.nCopies(20, update));
+
+            assertThat(results.subList(0, 8)).allMatch(WriteResult.Applied.class::isInstance);
+            assertThat(results.subList(8, 20)).allMatch(result -> failedWith(result, ErrorCode.OVERLOADED));
+            assertThat(apply(one, List.of(update))).allMatch(WriteResult.Applied.class::isInstance);
+        }
+    }
+
+    @Test
+    void anObjectWithTooManyKeysIsRefused(@TempDir Path folder) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            String many = IntStream.range(0, 110_000)
+                    .mapToObj(i -> "\"" + i + "\":0")
+                    .collect(Collectors.joining(",", "{", "}"));
+
+            assertThat(apply(one, List.of(index("d", many))))
+                    .allMatch(result -> failedWith(result, ErrorCode.TOO_LARGE));
+        }
+    }
+
+    private static boolean failedWith(WriteResult result, ErrorCode code) {
+        return result instanceof WriteResult.Failed failed && failed.code() == code;
+    }
+
+    private static List<WriteResult> apply(OneShard one, List<Write> writes) throws IOException {
+        return one.shard.apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), OneShard.MAPPING, writes);
+    }
+
+    /** Runs of wide documents come after runs of narrow ones, so that no average can foresee them. */
+    private static String source(int n) {
+        return "{\"n\":" + (n % 3 == 0 ? null : n) + ",\"pad\":\"" + "x".repeat(n % 1000 >= 970 ? 200_000 : 5) + "\"}";
+    }
+
+    private static Write index(String id, String source) {
+        return new Write.Index(id, source.getBytes(StandardCharsets.UTF_8), Optional.empty());
+    }
+}
