@@ -36,6 +36,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,9 @@ import org.slf4j.LoggerFactory;
 /** One node of the index tier. */
 public final class ClusterNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
+
+    /** For handing over and checkpointing. What is not checkpointed by then is replayed from the log at the next start. */
+    private static final Duration TIME_TO_LEAVE = Duration.ofSeconds(8);
 
     /** In the order of closing. */
     private final Deque<AutoCloseable> parts;
@@ -178,8 +182,12 @@ public final class ClusterNode implements AutoCloseable {
     @Override
     public void close() {
         if (!closed.getAndSet(true)) {
+            long deadline = System.nanoTime() + TIME_TO_LEAVE.toNanos();
             keeper.handOver();
-            data.checkpointNow();
+            data.checkpointNow()
+                    .copy()
+                    .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)
+                    .join();
             closeAll(parts);
         }
     }

@@ -94,7 +94,7 @@ class AdminTest {
             assertRefused(cluster.admin().acceptMetadataLoss(), ErrorCode.BAD_REQUEST);
             cluster.crash(0);
             cluster.write("copied", 40);
-            cluster.node(1).data().checkpointNow();
+            cluster.node(1).data().checkpointNow().join();
             cluster.crash(1, 2);
             Path withTheLostWrites = cluster.copyDisk(1);
             cluster.start(0);

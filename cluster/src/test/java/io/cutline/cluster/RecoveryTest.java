@@ -124,7 +124,7 @@ class RecoveryTest {
                             () -> assertThat(cluster.disk(1).resolve("damaged")).isEmptyDirectory());
 
             // Damage to a copy that is open is found in the background.
-            cluster.node(2).data().checkpointNow();
+            cluster.node(2).data().checkpointNow().join();
             Path rotten = largestShardFile(cluster.folder(2, group));
             Path witness = Files.createFile(cluster.folder(2, group).resolve("witness"));
             flipAByte(rotten);
@@ -148,7 +148,7 @@ class RecoveryTest {
             cluster.assertNothingLost("a");
             cluster.stop(lagging);
             cluster.write("a", 100);
-            cluster.node(damaged).data().checkpointNow();
+            cluster.node(damaged).data().checkpointNow().join();
             cluster.crash(away);
 
             Path witness = Files.createFile(cluster.folder(damaged, group).resolve("witness"));

@@ -42,6 +42,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private static final Duration MAX_PAUSE_BETWEEN_COMMITS = Duration.ofMillis(100);
 
+    /** A small shard's commit mostly waits for its syncs. */
+    private static final int HURRIED_COPIES_AT_ONCE = 8;
+
     private static final int MAX_QUEUED_REQUESTS = 10_000;
 
     private final String self;
@@ -127,13 +130,21 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         return failure;
     }
 
-    /** Checkpoints every copy without pauses, so that the next start has little to replay. */
-    public void checkpointNow() {
+    /**
+     * Checkpoints every copy without pauses and several at a time, so that the next start has little to replay. The caller
+     * need not wait: a copy that is closed meanwhile keeps its last checkpoint.
+     */
+    public CompletableFuture<Void> checkpointNow() {
         hurried.incrementAndGet();
-        try {
-            CompletableFuture.runAsync(this::checkpoint, checkpoints).join();
-        } finally {
-            hurried.decrementAndGet();
+        return CompletableFuture.runAsync(this::checkpointTogether, checkpoints)
+                .whenComplete((_, _) -> hurried.decrementAndGet());
+    }
+
+    private void checkpointTogether() {
+        try (ExecutorService threads = Executors.newFixedThreadPool(
+                HURRIED_COPIES_AT_ONCE,
+                Thread.ofPlatform().name("checkpoints-", 0).daemon().factory())) {
+            copies.values().forEach(copy -> threads.execute(() -> copy.checkpoint(() -> {})));
         }
     }
 
@@ -141,8 +152,12 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         int shards = copies.values().stream().mapToInt(GroupCopy::shardCount).sum();
         long pauseNanos =
                 Math.min(MAX_PAUSE_BETWEEN_COMMITS.toNanos(), SPREAD_COMMITS_OVER.toNanos() / Math.max(1, shards));
-        copies.values()
-                .forEach(copy -> copy.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos)));
+        for (GroupCopy copy : copies.values()) {
+            // A hurried checkpoint is waiting for this thread, and takes the rest.
+            if (hurried.get() == 0) {
+                copy.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos));
+            }
+        }
     }
 
     @Override

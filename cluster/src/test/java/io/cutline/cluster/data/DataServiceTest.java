@@ -14,6 +14,10 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -24,11 +28,13 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an open copy may still say once an operator has accepted a loss, in the moment before it is closed. */
+/** A node's copies in the moments before they are closed. */
 class DataServiceTest {
     private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
     private static final IndexInfo INDEX =
@@ -74,6 +80,66 @@ class DataServiceTest {
             assertThat(vouches(data)).isFalse();
             assertThat(data.shard(INDEX.uuid(), 1, 0)).isEmpty();
         }
+    }
+
+    /** Each commit ends only once the other has begun. */
+    @Test
+    void aStoppingNodeCheckpointsItsCopiesSideBySide() throws IOException {
+        GroupInfo other = new GroupInfo(new UUID(0, 4), 1, 1, List.of("n0"), List.of("n0"));
+        Phaser commits = new Phaser(2);
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                ThreadScheduler scheduler = new ThreadScheduler("raft");
+                RatisHost raft = new RatisHost(
+                        transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
+                DataService data = new DataService(
+                        transport,
+                        catalog,
+                        raft,
+                        new ListStore(commits::arriveAndAwaitAdvance),
+                        folder,
+                        InstantSource.system());
+                GroupCopy first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
+                GroupCopy second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {
+            applyAnEntry(first, GROUP);
+            applyAnEntry(second, other);
+            try {
+                assertThat(data.checkpointNow()).succeedsWithin(Duration.ofSeconds(60));
+                assertThat(commits.getPhase()).isEqualTo(1);
+            } finally {
+                commits.forceTermination();
+            }
+        }
+    }
+
+    private static void applyAnEntry(GroupCopy copy, GroupInfo group) {
+        var leading = (GroupCalls.Leading.Yes)
+                await().atMost(Duration.ofSeconds(60)).until(copy::leading, GroupCalls.Leading.Yes.class::isInstance);
+        var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
+        var request = new GroupCalls.Request(group.id(), leading.term(), leading.appliedIndex(), entry);
+        assertThat(copy.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+    }
+
+    private record ListStore(Runnable duringCommit) implements ShardStore {
+        @Override
+        public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
+            ListShard shard = new ListShard();
+            shard.duringCommit = duringCommit;
+            return shard;
+        }
+
+        @Override
+        public Scanner scanner(UUID index, ScanSpec spec) {
+            throw new AssertionError("nothing is scanned");
+        }
+
+        @Override
+        public long mostDocumentsByKey() {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private void goOnWith(GroupInfo group) {

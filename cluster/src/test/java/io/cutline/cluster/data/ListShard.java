@@ -17,6 +17,9 @@ final class ListShard implements Shard {
     private int committedIds;
     private long committedLogIndex = -1;
 
+    /** Stands for the time that a commit waits for the disk. */
+    Runnable duringCommit = () -> {};
+
     List<String> ids() {
         return ids;
     }
@@ -62,6 +65,7 @@ final class ListShard implements Shard {
 
     @Override
     public void commit() {
+        duringCommit.run();
         committedIds = ids.size();
         committedLogIndex = appliedLogIndex;
     }
