@@ -1,0 +1,34 @@
+# Stopping and starting with many shard copies
+
+**The problem.** An outside check found that a node with 700 shard copies never finished stopping in its 15 s, and that with some 600 the
+last index took 70 to 90 s to return after a power loss.
+
+All runs here are of three nodes on one overloaded machine, once each, so the times are rough. A slow disk was imitated by
+adding 10 ms to every `fsync`.
+
+## Stopping
+
+The last checkpoint committed the shards one after another, each with several syncs, and the node waited for it without limit.
+That checkpoint only shortens the next start. It now takes eight copies at a time, and the node closes its copies after 8 s whether or not
+it has ended. A copy that is closed halfway keeps its previous checkpoint, as after a crash.
+
+| 700 copies a node, all with uncommitted writes | SIGTERM to exit |
+| --- | --- |
+| before, fast disk | 8.4 s |
+| before, slow disk | cut off at 15 s, still committing |
+| after, slow disk | 9.0 s, with its copies closed |
+
+## Starting: found, and not mended
+
+With little data and cores to spare, the last index answered 19 s after all nodes were killed and started, or 25 s with the slow disk.
+With 600 copies, the slow disk, 85 s of 19,000 writes/s before the kill, and three cores for the three nodes, it took 54 s. Thread dumps
+and the files' times showed three things. We did not measure their shares by removing each.
+
+- **Checkpoints fall behind.** The regular round is also one shard after another, and its 22 s of pauses come on top of the syncs. After 85 s, 14
+  of a node's 36 groups had had no checkpoint, though one is meant every 30 s. Their whole logs had to be checked and replayed.
+- **Opening is bound by the CPU.** Copies open two at a time, with cold code, and each checks its log and its shards' files and starts a Lucene
+  writer for every shard. One node was still opening copies about 30 s after its start.
+- **The warm-up drill competes with it.** The drill starts once the open shards hold enough documents, which is early in the opening, and it ran for its full 30 s.
+
+The remedies would be to count a round's syncs against its pauses and overlap them, and to hold the drill until the copies are open. Both
+move the tail of queries under load, so they should be measured on quiet machines first.
