@@ -129,5 +129,5 @@ an address from its old roster. `DiscoveryTest` shows that bug.
 - A relay, a voter, or a node with more than two or three copies idles above 5%. By its threads, most is Raft and the network: each group has five heartbeats and ten checks of leadership a second.
 - Places in the tree and the grid go by the order of names. A node that joins shifts them, which costs new connections and the rounds under way. Idle connections are never closed.
 - Each seed keeps two or three connections from every node.
-- A leader that can reach the assembler but not its own relay stops its index's cuts.
+- A leader that can reach the assembler but not its own relay stopped its index's cuts, until calls [went round broken links](slow-nodes.md).
 - `_count` and mapping changes still call every group, though through the grid.

@@ -42,6 +42,8 @@ slow leader would set the rate of cuts as well as their age. Simulated, with one
 | 200 ms | 1,850 ms | 1,950 ms |
 | 600 ms | 3,850 ms | 4,451 ms |
 
+Those ages are from before a node that is slow by 80 ms or more [lost its leads](slow-nodes.md), and before the hold had a cap.
+
 **The hold grows a step at a time.** The first version set it to twice the last bracket's width. One garbage
 collection that covers all the probes after an instant would then have held every write for 200 ms over the next
 seconds. Now it doubles only on a refusal, and shrinks by a quarter on each answer. This was reasoned, not measured.

@@ -170,7 +170,7 @@ final class CutWorld {
 
     /** What a real follower does. A leader that is dead or cut off is left to an election, which is for the story to call. */
     private void replaceLeaderIfItLags(String follower, PeerHealth health, ModelLog<?> log) {
-        log.members().forEach(health::watch);
+        health.watchVoters(log.members());
         log.leader()
                 .filter(leader -> !leader.equals(follower))
                 .ifPresent(leader -> health.alliesAgainst(leader, log.members()).stream()

@@ -23,6 +23,9 @@ final class Takeover {
     private final Supplier<RatisRun> run;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
+    /** Writes that would fill any node's link give each leader a backlog in turn, and must not keep the lead going round. */
+    private long heedBacklogFromNanos = System.nanoTime();
+
     Takeover(Wiring wiring, PeerHealth health, Inbox inbox, Supplier<RatisRun> run) {
         this.wiring = wiring;
         this.health = health;
@@ -33,13 +36,13 @@ final class Takeover {
     void check() {
         RatisRun ratis = run.get();
         List<String> voters = ratis.voters().all();
-        voters.forEach(health::watch);
+        health.watchVoters(voters);
         long term = ratis.term();
         Optional<String> leader = ratis.leader().filter(node -> !node.equals(self()));
         if (leader.isEmpty() || !attempt.isDone()) {
             return;
         }
-        List<CompletableFuture<Gate.Report>> allies = health.alliesAgainst(leader.get(), voters).stream()
+        List<CompletableFuture<Gate.Report>> allies = alliesAgainst(leader.get(), voters).stream()
                 .map(ally -> wiring.transport()
                         .call(
                                 ally,
@@ -59,6 +62,13 @@ final class Takeover {
         }
     }
 
+    private List<String> alliesAgainst(String leader, List<String> voters) {
+        List<String> allies = health.alliesAgainst(leader, voters);
+        return allies.isEmpty() && System.nanoTime() - heedBacklogFromNanos >= 0
+                ? health.alliesAgainstBacklogged(leader, voters)
+                : allies;
+    }
+
     /** Losing would leave the group with no leader. And one that has gone silent is left to the election that is due. */
     private void standIfSureToWin(String leader, long term, List<Gate.Report> allies) throws IOException {
         RatisRun ratis = run.get();
@@ -74,6 +84,7 @@ final class Takeover {
                 && ratis.standInPlaceOf(leader)) {
             LOG.info("Taking the lead of group {} from {}, which lags", wiring.group(), leader);
             health.blame(leader);
+            heedBacklogFromNanos = System.nanoTime() + PeerHealth.PROBATION.toNanos();
         }
     }
 

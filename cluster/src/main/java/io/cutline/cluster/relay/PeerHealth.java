@@ -36,22 +36,34 @@ public final class PeerHealth {
     private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A node may lag only because it leads, and look well as soon as it does not. */
-    private static final long PROBATION_NANOS = Duration.ofSeconds(30).toNanos();
+    public static final Duration PROBATION = Duration.ofSeconds(30);
 
     /** The nodes on which the caller wants a second opinion. */
     record Ping(List<String> about) {}
 
-    record Pong(Map<String, Spread> opinions) {}
+    /** {@code backlogs} has the peers to which the sender's writes queue for long. */
+    record Pong(Map<String, Spread> opinions, Map<String, Spread> backlogs) {
+        static final Pong NONE = new Pong(Map.of(), Map.of());
+    }
 
     private static final Rpc<Ping, Pong> PING = Rpc.of("peer.ping", Rpc.Lane.CONTROL, Ping.class, Pong.class);
+
+    /** A narrow link may let small messages by promptly. This one queues behind the appends. */
+    private static final Rpc<Rpc.Empty, Rpc.Empty> WRITE_PING =
+            Rpc.of("peer.writePing", Rpc.Lane.WRITE, Rpc.Empty.class, Rpc.Empty.class);
+
+    /** Far more than a burst of bulks causes on a sound link. */
+    private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
     private static final class Peer {
         final String name;
         final RoundTrips trips = new RoundTrips();
+        final RoundTrips writeTrips = new RoundTrips();
         /** By the node in question, when this peer's opinion of it was last wanted. */
         final Map<String, Long> questions = new TreeMap<>();
 
-        Map<String, Spread> opinions = Map.of();
+        Pong lastPong = Pong.NONE;
+        boolean sharesAGroup;
         long watchedNanos;
         long pingedInTick;
 
@@ -64,12 +76,14 @@ public final class PeerHealth {
     private final Scheduler scheduler;
     private final Map<String, Peer> peers = new TreeMap<>();
     private final Map<String, Long> blamedNanos = new TreeMap<>();
+    private Map<String, Spread> backlogs = Map.of();
     private long ticks;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
         this.transport = transport;
         this.scheduler = scheduler;
         transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
+        transport.serve(WRITE_PING, (_, empty) -> CompletableFuture.completedFuture(empty));
         scheduler.repeat(TICK, this::tick);
     }
 
@@ -80,20 +94,40 @@ public final class PeerHealth {
         }
     }
 
+    /** As {@link #watch}, and times the way that appends take to them as well. */
+    public synchronized void watchVoters(Collection<String> voters) {
+        for (String voter : voters) {
+            watch(voter);
+            peer(voter).ifPresent(peer -> peer.sharesAGroup = true);
+        }
+    }
+
     /**
      * The other followers that also find their leader lagging, if with this node they are a majority of the voters.
      * Otherwise none. Ask several times a second, as opinions come with later pings.
      */
     public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
-        voters.forEach(this::watch);
-        List<String> allies = others(voters, leader)
-                .filter(fellow -> spread(leader).lagsBehind(spread(fellow)))
-                .filter(fellow -> opinion(fellow, leader).lagsBehind(spread(fellow)))
-                .toList();
-        if (allies.isEmpty() || 2 * (allies.size() + 1) <= voters.size()) {
-            return List.of();
-        }
-        return allies;
+        return majority(
+                leader,
+                voters,
+                fellow -> spread(leader).lagsBehind(spread(fellow))
+                        && opinion(fellow, leader).lagsBehind(spread(fellow)));
+    }
+
+    /** As {@link #alliesAgainst}, but judged by how long the leader's appends queue on their way to the followers. */
+    public synchronized List<String> alliesAgainstBacklogged(String leader, Collection<String> voters) {
+        Map<String, Spread> backlogs = lastPong(leader).backlogs();
+        return majority(
+                leader,
+                voters,
+                fellow -> Stream.of(transport.self(), fellow)
+                        .allMatch(follower ->
+                                backlogs.getOrDefault(follower, Spread.UNKNOWN).lagsBehind(writeSpread(fellow))));
+    }
+
+    private List<String> majority(String leader, Collection<String> voters, Predicate<String> agrees) {
+        List<String> allies = others(voters, leader).filter(agrees).toList();
+        return 2 * (allies.size() + 1) > voters.size() ? allies : List.of();
     }
 
     /** For a follower that takes the lead from this node. */
@@ -146,9 +180,19 @@ public final class PeerHealth {
         return peer(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
     }
 
+    private Spread writeSpread(String node) {
+        return peer(node)
+                .map(peer -> peer.writeTrips.spread(scheduler.nanoTime()))
+                .orElse(Spread.UNKNOWN);
+    }
+
     private Spread opinion(String holder, String about) {
         peer(holder).ifPresent(peer -> peer.questions.put(about, scheduler.nanoTime()));
-        return peer(holder).map(peer -> peer.opinions.get(about)).orElse(Spread.UNKNOWN);
+        return lastPong(holder).opinions().getOrDefault(about, Spread.UNKNOWN);
+    }
+
+    private Pong lastPong(String node) {
+        return peer(node).map(peer -> peer.lastPong).orElse(Pong.NONE);
     }
 
     private synchronized Pong answer(Ping ping) {
@@ -157,7 +201,7 @@ public final class PeerHealth {
             watch(node);
             opinions.put(node, spread(node));
         }
-        return new Pong(opinions);
+        return new Pong(opinions, backlogs);
     }
 
     private void tick() {
@@ -168,14 +212,21 @@ public final class PeerHealth {
     private synchronized List<Runnable> takeTurns() {
         long now = scheduler.nanoTime();
         ticks++;
-        blamedNanos.values().removeIf(since -> now - since > PROBATION_NANOS);
+        blamedNanos.values().removeIf(since -> now - since > PROBATION.toNanos());
         peers.values().removeIf(peer -> now - peer.watchedNanos > WATCH_NANOS);
         peers.values().forEach(peer -> peer.questions.values().removeIf(asked -> now - asked > OPINION_NANOS));
-        Predicate<Peer> urgent = peer -> !peer.questions.isEmpty() || peer.trips.isInDoubt(now);
+        backlogs = new TreeMap<>();
+        peers.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
+        backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
+        Predicate<Peer> urgent = peer -> !peer.questions.isEmpty()
+                || peer.trips.isInDoubt(now)
+                || (peer.sharesAGroup && peer.writeTrips.isInDoubt(now));
         return Stream.concat(
                         longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
                         longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
-                .map(peer -> preparePing(peer, now))
+                .flatMap(peer -> peer.sharesAGroup
+                        ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
+                        : Stream.of(preparePing(peer, now)))
                 .toList();
     }
 
@@ -191,14 +242,23 @@ public final class PeerHealth {
         peer.pingedInTick = ticks;
         RoundTrips.Ping timed = peer.trips.sent(now);
         Ping ping = new Ping(List.copyOf(peer.questions.keySet()));
-        return () -> transport
-                .call(peer.name, PING, ping, TIMEOUT)
-                .whenComplete((pong, _) -> ended(peer, timed, Optional.ofNullable(pong)));
+        return () -> transport.call(peer.name, PING, ping, TIMEOUT).whenComplete((pong, failure) -> {
+            synchronized (this) {
+                peer.lastPong = failure == null ? pong : Pong.NONE;
+                end(timed, failure == null);
+            }
+        });
     }
 
-    private synchronized void ended(Peer peer, RoundTrips.Ping timed, Optional<Pong> pong) {
-        peer.opinions = pong.map(Pong::opinions).orElse(Map.of());
-        if (pong.isPresent()) {
+    private Runnable prepareWritePing(Peer peer, long now) {
+        RoundTrips.Ping timed = peer.writeTrips.sent(now);
+        return () -> transport
+                .call(peer.name, WRITE_PING, Rpc.Empty.INSTANCE, TIMEOUT)
+                .whenComplete((_, failure) -> end(timed, failure == null));
+    }
+
+    private synchronized void end(RoundTrips.Ping timed, boolean answered) {
+        if (answered) {
             timed.answered(scheduler.nanoTime());
         } else {
             timed.failed();

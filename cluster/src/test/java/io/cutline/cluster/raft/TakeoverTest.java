@@ -4,6 +4,7 @@ import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,15 +16,18 @@ import org.junit.jupiter.api.io.TempDir;
 class TakeoverTest {
     private static final List<String> VOTERS = List.of("a", "b", "c");
 
+    /** So that no ordinary election, on a busy machine, does the work of a takeover. */
+    private static final RaftSettings PATIENT = new RaftSettings(Duration.ofSeconds(3), 16 << 10, 1);
+
     @TempDir
     Path root;
 
     @Test
     void aFollowerTakesTheLeadFromOneThatLagsAndDoesNotTrustItAtOnceWhenItIsWell() throws IOException {
-        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
             group.leader("a");
             group.assertWhole();
-            group.slowDown("a", Duration.ofMillis(150));
+            group.slowDown("a", Duration.ofMillis(150), Rpc.Lane.values());
             eventually().until(() -> group.tryWrite(0) && !group.leader().self().equals("a"));
             TestGroup.Node heir = group.leader();
             group.heal();
@@ -33,12 +37,25 @@ class TakeoverTest {
     }
 
     @Test
+    void andFromOneThatAnswersPingsAtOnceWhileItsAppendsQueue() throws IOException {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            group.slowDown("a", Duration.ofMillis(700), Rpc.Lane.WRITE);
+            eventually().until(() -> !group.leader().self().equals("a"));
+            assertThat(group.leader().health.isFitToLead("a", VOTERS)).isFalse();
+            group.heal();
+            group.assertWhole();
+        }
+    }
+
+    @Test
     void aFollowerThatAloneIsSlowLeavesTheLeaderBeAndIsNotHandedTheLead() throws IOException {
-        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
             TestGroup.Node leader = group.leader("a");
             group.assertWhole();
             long term = leader.term();
-            group.slowDown("b", Duration.ofMillis(150));
+            group.slowDown("b", Duration.ofMillis(150), Rpc.Lane.values());
             eventually().until(() -> !leader.health.isFitToLead("b", VOTERS));
             throughout().until(() -> leader.term() == term);
             assertThat(leader.health.isFitToLead("c", VOTERS)).isTrue();

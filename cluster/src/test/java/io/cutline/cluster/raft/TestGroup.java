@@ -44,10 +44,11 @@ final class TestGroup implements AutoCloseable {
 
     private final UUID id = UUID.randomUUID();
     private final Path root;
+    private final RaftSettings settings;
     private final List<String> founders;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
-    private final Map<String, Duration> delays = new ConcurrentHashMap<>();
+    private final Map<Sender, Duration> delays = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
 
@@ -68,7 +69,7 @@ final class TestGroup implements AutoCloseable {
             network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             scheduler = new ThreadScheduler(name);
             health = new PeerHealth(this, scheduler);
-            host = new RatisHost(this, scheduler, health, SETTINGS);
+            host = new RatisHost(this, scheduler, health, settings);
         }
 
         @Override
@@ -88,8 +89,8 @@ final class TestGroup implements AutoCloseable {
             }
             CompletableFuture<R> reply = new CompletableFuture<>();
             if (!cutLinks.contains(List.of(self(), node))) {
-                late(self(), CompletableFuture.completedFuture(request))
-                        .thenCompose(_ -> late(node, network.call(node, rpc, request, timeout)))
+                late(new Sender(self(), rpc.lane()), CompletableFuture.completedFuture(request))
+                        .thenCompose(_ -> late(new Sender(node, rpc.lane()), network.call(node, rpc, request, timeout)))
                         .whenComplete((value, failure) -> {
                             if (failure != null) {
                                 reply.completeExceptionally(CutlineException.of(failure));
@@ -122,6 +123,11 @@ final class TestGroup implements AutoCloseable {
     }
 
     TestGroup(Path root, String... founders) throws IOException {
+        this(root, SETTINGS, founders);
+    }
+
+    TestGroup(Path root, RaftSettings settings, String... founders) throws IOException {
+        this.settings = settings;
         this.root = root;
         this.founders = List.of(founders);
         start(founders);
@@ -197,12 +203,14 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    /** Delays all that one node sends. */
-    void slowDown(String name, Duration delay) {
-        delays.put(name, delay);
+    private record Sender(String node, Rpc.Lane lane) {}
+
+    /** Delays all that one node sends in these lanes. */
+    void slowDown(String name, Duration delay, Rpc.Lane... lanes) {
+        Stream.of(lanes).forEach(lane -> delays.put(new Sender(name, lane), delay));
     }
 
-    private <T> CompletableFuture<T> late(String sender, CompletableFuture<T> message) {
+    private <T> CompletableFuture<T> late(Sender sender, CompletableFuture<T> message) {
         Duration delay = delays.get(sender);
         return delay == null
                 ? message

@@ -1,0 +1,79 @@
+# Slow nodes and broken links
+
+## The problem
+
+Promise 6 is about any one node, slowed by any amount or cut off from any of its peers, for however long. The fault check's faults
+lasted 8 s, and a query may use a cut for 30, so it never saw what an outside check with longer ones did. Raft asks only that a leader be
+heard. A cut asks more: that it confirm its term within a second, and that the assembler reach it.
+
+These are single runs of local processes on a busy machine, with ten joins and ten bulks a second to the sound nodes.
+
+| fault | before: oldest cut, failed queries | now |
+| --- | --- | --- |
+| a leader sends 1.1 s late, for 45 s | no cut at all, 151 of 444 | 2.3 s, none |
+| the assembler does | no cut at all, 152 of 445 | 2.2 s, none |
+| the link from the assembler to a leader is broken, for 80 s | no cut at all, 484 of 778 | 1.6 s, none |
+| a node is stopped for 0.5 to 2 s over and over, ten ways | up to 5.6 s, none | up to 2.8 s, none |
+
+A slow assembler also widened every bracket, and each leader lengthened its hold to match, up to 2 s. So every write waited on a node
+that it did not need, against promise 8.
+
+## The options
+
+Only the last was built. The others were set aside by reading the code.
+
+| option | why not |
+| --- | --- |
+| a longer timeout for term checks | moves the gap, and a cut takes several of the slow node's round trips |
+| a leader resigns when its term checks are slow | it cannot tell its own fault from a cluster that is slow all over, where every leader would resign in turn |
+| the assembler names the groups that nobody vouches for, and their leaders hand over | a hand-over takes three or more of the sick node's round trips, with timeouts of a second. Nobody judges the assembler. And moving a lead does not bring cuts or writes across a broken link |
+| **peers compare round trips, and the sound ones act** | chosen |
+
+## The rule
+
+A node pings the peers that it works with (`PeerHealth`). A peer **lags** if six of the last eight pings took 80 ms more than four times what another
+peer's did. A ping that is still out counts with its age, so delay, loss, stutter and silence look alike. The other peer is asked for its own figure.
+
+- **It reaches the laggard promptly.** The link is at fault, and calls for cuts, writes and metadata go through that peer (`Detours`). A clock
+  probe that goes the long way still has its reading between its sending and its return, so the cut's argument is untouched.
+- **It finds the same.** The node is at fault. In each group that it leads, the metadata's too, a follower whose log is the best stands at once,
+  with the message that a leader would send its heir (`Takeover`). The sick node has no part in that, so its delay does not slow it.
+
+The test is relative, so a cluster that is overloaded or spread over distant sites replaces nobody. The balancing of leaders hands nothing to a node whose pings do not keep up
+with the third copy's, nor for 30 s to one that it took a lead from. The relays' own pings and list of suspects are gone, as this does their job.
+
+**The hold is capped** at 200 ms plus five of the group's own round trips. A fixed cap would stop all cuts of busy indices where every link is long. The
+group's own round trip is something that its writes wait for anyway. The cap is above the 80 ms at which an assembler is replaced, so no delay falls between the two.
+
+## A wrong guess: narrow links
+
+I expected pings to queue on a narrow link. But the fault check's connections share it fairly, so pings on the control lane came back at once and nobody was replaced.
+At 2,000 writes a second the check passed all the same. At 8,000, with 3 Mbit/s, writes stalled for 37 and 40 s, and cuts stopped when it was the assembler.
+
+Moving all pings to the write lane would let a heavy ingest set off detours, each of which fails the calls under way. So the copies of a group
+send a second ping on that lane, and it counts only toward a takeover: the leader's appends must queue for 500 ms toward a majority of followers that reach each other promptly. A load that
+would fill any leader's link could pass the lead round for ever, so each copy acts on this once in 30 s at most. With the same seed, writes then stalled for 2.8 and 3.6 s, and the oldest cut was 3.5 s.
+
+## How we know
+
+`SlowNodeTest` gives every node of a flat and of a three-level cluster ten delays from 0.1 to 3 s and four stutters, and every link three faults. With the verdicts
+switched off and the old hold, 20 of its 28 cases fail. The rest check that nothing is replaced where all links are slow or all messages queue, and one delay that is under the cap. The simulation runs the real rule over
+a model of the election; `TakeoverTest` has the real one. The planted bugs are caught about as often as before: 23, 45, 100 and 97 of 100 seeds.
+
+The fault check on three nodes, oldest cut at a sound node:
+
+| fault, for 40 s | at a leader | at the assembler |
+| --- | --- | --- |
+| 40% loss | 2.2 s | 3.3 s |
+| the link between them broken | 1.8 s | 1.6 s |
+| delay | 2.1 s at 1.2 s | 1.4 s at 0.1 s, 3.9 s at 0.4 s, 3.1 s at 3 s |
+
+Writes that did not need the slow assembler took 15 ms at the median, and 18 before the fault.
+
+## Known limits
+
+- A group needs three voters for a takeover. An index with no replicas, on a node that is more than 200 ms slow, gets no cuts while it is written without pause, since its hold is capped.
+  So does a busy group whose copies are close together and over 200 ms from the assembler.
+- Raft's own messages take no detour. A follower that is cut off from its leader falls behind until the link heals, and health is yellow meanwhile.
+- Above 16 nodes, polls of the metadata go round a broken link only where the two nodes also share a group or a branch, since a thousand nodes cannot all ping its leader.
+- Pings cost a node up to 25 calls a second, twice that toward its fellow copies, and more while peers are slow. Among 1,000 simulated nodes the busiest went from 440 calls a second to 510. That has not been measured on real machines.
