@@ -120,6 +120,41 @@ Where there was a choice, all settled by argument:
 blank successor is doubtful, so the group waits for the third copy (`RecoveryTest.aDamagedCopyThatGivesWay…`). A loss takes a
 second bad disk. Keeping the damaged copy until a peer had caught up would narrow that, and serve queries from damaged files for longer.
 
+## Deletions, slow nodes, late fields, encodings and founding
+
+These five were read soon after they were written, again by someone who had written none of them. The reading was short, and
+only the findings were run. It found no lost write and no wrong answer, and these ways to stop cuts:
+
+| history | harm | fix |
+| --- | --- | --- |
+| The assembler is cut off from all but one voter, in a cluster of 8, 16 or 30. | The two are a majority, so it stays. Only four nodes were ever tried as a way round, and that voter was not among them. Cuts stopped. | A peer that is known to be prompt is tried first. |
+| A leader reaches only one follower, and four of its other fellows are listed first. | Likewise. | A small cluster tries all nodes at once. In a large one, a node that is of no use makes room for the next. |
+| The first history at 30 nodes, once that was fixed. | The heads of branches were reached again a moment apart, so the last were passed over, for one unreachable deputy after another. Cuts took 6 s. | If the first deputy is late too, a head that answers again gets its branch back. |
+
+All five cases of `FewLinksTest` failed before. Pinging silent peers less often was tried for the third, and changed nothing.
+
+These attacks failed, on paper:
+
+| attack | why it fails |
+| --- | --- |
+| A deposed leader of the metadata goes on granting leases | Each ends within 10 s of a quorum's last word, which came before the next term began. |
+| A node that reported its copies closed restarts, on any disk | It opens no copy of an index until a quorum has confirmed its metadata. |
+| A group that never started is not fenced | No node sends writes to an index that is not open. |
+| A write that failed on a detour is reported as not applied, or applied twice | Any failed call counts as unanswered, and a resend names its term and id. |
+| A clock probe takes a detour, or its way changes | A bracket needs only the times of sending and receiving. |
+| A follower takes the lead from a doubtful disk | It and its allies must be trusted, and it wins an ordinary election. |
+| Copies differ in when they heard of a field | A value depends on the source and the column alone. |
+| A request to found a cluster outlives its answer, or a restart | It is kept in memory, only while the operator waits. |
+
+Still open from this reading:
+
+- The cap on the hold stops cuts where a leader's quorum is near and the assembler is far. In simulation, with two sites and steady
+  writes, cuts were fresh at a round trip of 150 ms between the sites, and stopped at 300 ms. With leaders at both sites, no
+  place for the assembler helps.
+- In a cluster of over 16, the search for a way to a leader that reaches one of many fellows goes four at a time. It was not run.
+- A fence takes a group's smallest quorum from its members and its target. A target of one node that was given up may have left
+  one voter, which is its own quorum. Today only draining a cluster down to one node gives such a target. It was not run.
+
 ## Open
 
 - A sole seed with a disk from its time alone, started while every other node is down, has exactly the inputs of a one-node

@@ -77,11 +77,22 @@ final class Branches {
                 .filter(catalog.state()::isUp)
                 .limit(MAX_DEPUTIES)
                 .toList();
-        String chosen = deputies.stream().filter(this::isFit).findFirst().orElse(branch.head());
+        // If the first deputy is late as well, the trouble is likely at this end, and a head that answers again is the
+        // best bet.
+        boolean backToHead = answersAgain(branch.head()) && !deputies.isEmpty() && !isFit(deputies.getFirst());
+        String chosen = backToHead
+                ? branch.head()
+                : deputies.stream().filter(this::isFit).findFirst().orElse(branch.head());
         Stream.concat(Stream.of(branch.head()), deputies.stream().takeWhile(deputy -> !deputy.equals(chosen)))
                 .filter(node -> !node.equals(chosen))
                 .forEach(node -> routes.add(new Tree.Branch(node, List.of())));
         routes.add(new Tree.Branch(chosen, branch.below()));
+    }
+
+    private boolean answersAgain(String node) {
+        return catalog.state().isUp(node)
+                && links.containsKey(node)
+                && links.get(node).isPrompt();
     }
 
     private boolean isFit(String node) {

@@ -188,8 +188,11 @@ final class CutWorld {
     }
 
     private Timelines timelines(Map<UUID, Replica> local) {
-        Timelines honest = (group, early, late) ->
-                local.get(group).timeline().committedAt(new Led(local.get(group).raft(), bug), early, late);
+        Timelines honest = (group, early, late) -> local.containsKey(group)
+                ? local.get(group)
+                        .timeline()
+                        .committedAt(new Led(local.get(group).raft(), bug), early, late)
+                : CompletableFuture.completedFuture(Optional.empty());
         return switch (bug) {
             case NO_REFUSAL_CHECK -> (group, early, _) -> honest.committedAt(group, early, early - 1);
             case NEWEST_READERS ->

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -33,7 +34,7 @@ public final class Detours implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
     private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
 
-    /** Bounds the peers that one laggard adds to this node's. */
+    /** Bounds the peers that one laggard adds to this node's. In a small cluster all are its peers already. */
     private static final int MAX_CANDIDATES = 4;
 
     record Envelope(String from, String to, String rpc, byte[] request, long timeoutMillis) {}
@@ -168,19 +169,27 @@ public final class Detours implements Transport {
         }
     }
 
-    /** Those that share a group with the node come first: they ping it already, and one of them reaches it if it leads. */
+    /**
+     * The nodes to ask about a way to this one. Those that share a group with it ping it already, and one of them reaches it
+     * if it leads. One peer that is known to be prompt comes before them, as this node may be the one that is cut off. Any
+     * that turns out to be of no use makes room for the next.
+     */
     private List<String> candidates(String node) {
         ClusterState now = state.get();
         Stream<String> fellows = now.groups()
                 .map(GroupInfo::hosts)
                 .filter(hosts -> hosts.contains(node))
                 .flatMap(List::stream);
-        Stream<String> others =
-                now.nodes().size() <= Tree.DEFAULT.fanOut() ? now.nodes().keySet().stream() : Stream.of();
-        return Stream.concat(fellows, others)
-                .filter(via -> !via.equals(node) && !via.equals(self()) && now.isUp(via))
+        boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
+        Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
+        Predicate<String> mayHelp =
+                via -> !via.equals(node) && !via.equals(self()) && now.isUp(via) && !health.isRuledOut(via, node);
+        Stream<String> prompt =
+                health.muchFasterThan(node).stream().filter(mayHelp).limit(1);
+        return Stream.concat(prompt, Stream.concat(fellows, others))
                 .distinct()
-                .limit(MAX_CANDIDATES)
+                .filter(mayHelp)
+                .limit(small ? Long.MAX_VALUE : MAX_CANDIDATES)
                 .toList();
     }
 }

@@ -143,13 +143,32 @@ public final class PeerHealth {
 
     /** The watched peers that lag behind the fastest. */
     synchronized List<String> laggards() {
-        Spread best = peers.keySet().stream()
-                .map(this::spread)
-                .min(Comparator.comparingLong(Spread::highNanos))
-                .orElse(Spread.UNKNOWN);
+        Spread best = fastest();
         return peers.keySet().stream()
                 .filter(node -> spread(node).lagsBehind(best))
                 .toList();
+    }
+
+    private Spread fastest() {
+        return peers.keySet().stream()
+                .map(this::spread)
+                .min(Comparator.comparingLong(Spread::highNanos))
+                .orElse(Spread.UNKNOWN);
+    }
+
+    /** The watched peers that this one lags behind. */
+    synchronized List<String> muchFasterThan(String node) {
+        Spread slow = spread(node);
+        return peers.keySet().stream()
+                .filter(other -> slow.lagsBehind(spread(other)))
+                .toList();
+    }
+
+    /** Whether {@code via} lags too, or said within the last moments that the node lags for it as well. It asks nothing. */
+    synchronized boolean isRuledOut(String via, String node) {
+        Spread toVia = spread(via);
+        return toVia.lagsBehind(fastest())
+                || lastPong(via).opinions().getOrDefault(node, Spread.UNKNOWN).lagsBehind(toVia);
     }
 
     /** Whether the way to a node through another is much faster than the direct one. Ask several times a second. */
