@@ -28,7 +28,8 @@ and the files' times showed three things. We did not measure their shares by rem
   of a node's 36 groups had had no checkpoint, though one is meant every 30 s. Their whole logs had to be checked and replayed.
 - **Opening is bound by the CPU.** Copies open two at a time, with cold code, and each checks its log and its shards' files and starts a Lucene
   writer for every shard. One node was still opening copies about 30 s after its start.
-- **The warm-up drill competes with it.** The drill starts once the open shards hold enough documents, which is early in the opening, and it ran for its full 30 s.
+- **The warm-up drill overlaps it.** The drill starts once the open shards hold enough documents, which is early in the opening, and it ran for its full 30 s.
+  Its two named threads took under a second of CPU, so it may matter little. The JIT compiler took 9 s, for the drill and the opening together.
 
-The remedies would be to count a round's syncs against its pauses and overlap them, and to hold the drill until the copies are open. Both
-move the tail of queries under load, so they should be measured on quiet machines first.
+The first remedy would be to count a round's syncs against its pauses and overlap them. That
+moves the tail of queries under load, so it should be measured on quiet machines first.
