@@ -16,7 +16,7 @@ record HungryStatements(RandomGenerator random) {
                 + "(SELECT body AS other FROM " + pick("wide", "huge", "tiny") + " WHERE n < " + pick(1, 3, 100)
                 + ") b";
         String text = text(random.nextInt(4));
-        return switch (random.nextInt(22)) {
+        return switch (random.nextInt(23)) {
             case 0 -> "SELECT " + text + from + pick("", " LIMIT 3");
             case 1 -> "SELECT max(length(" + text + "))" + from;
             case 2 -> "SELECT count(*)" + from + " WHERE " + condition();
@@ -52,6 +52,8 @@ record HungryStatements(RandomGenerator random) {
             case 20 ->
                 "SELECT a.k, b.k, c.body FROM tiny a, tiny b, " + table + " c"
                         + pick(" ORDER BY 2, 1", " GROUP BY 1, 2, 3");
+            case 21 ->
+                "SELECT count(*)" + from + " WHERE n IN (" + list(pick(100_000, 900_000), Integer::toString) + ")";
             default ->
                 "SELECT count(*)" + from + " WHERE n IN ("
                         + list(pick(10, 20_000), i -> (i + 1) + pick("e131000", "e-16000")) + ")";

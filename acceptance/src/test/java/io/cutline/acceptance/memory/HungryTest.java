@@ -101,7 +101,8 @@ class HungryTest {
             List<String> sent = new ArrayList<>();
             List<CompletableFuture<String>> outcomes = new ArrayList<>();
             for (int i = 0; i < STATEMENTS_AT_ONCE; i++) {
-                String query = new HungryStatements(random).next();
+                // Copies of one statement peak together, and are answered as repeats.
+                String query = i > 0 && round % 4 == 3 ? sent.getFirst() : new HungryStatements(random).next();
                 int node = random.nextInt(NODES);
                 sent.add(query);
                 outcomes.add(start(() -> outcome(node, query, "2s")));

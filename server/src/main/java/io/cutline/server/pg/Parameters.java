@@ -2,6 +2,7 @@ package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Interval;
+import io.cutline.core.expr.value.DigitCount;
 import io.cutline.core.expr.value.Zone;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,15 +22,16 @@ final class Parameters {
         }
         formats.requireFor(count, "parameters");
         List<Object> values = new ArrayList<>(count);
+        DigitCount digits = new DigitCount();
         for (int i = 0; i < count; i++) {
             int length = bind.int32();
             if (length == -1) {
                 values.add(null);
             } else if (formats.isBinary(i)) {
-                values.add(binary(types.get(i), bind.bytes(length)));
+                values.add(digits.add(binary(types.get(i), bind.bytes(length))));
             } else {
                 Object value = statement.parse(i, types.get(i).type(), Message.utf8(bind.bytes(length)), zone);
-                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value) : value);
+                values.add(types.get(i) == PgType.FLOAT4 ? narrowed((Double) value) : digits.add(value));
             }
         }
         return values;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
+import io.cutline.core.expr.value.DigitCount;
 import io.cutline.server.http.DetailedError;
 import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
@@ -94,10 +95,12 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
+        DigitCount digits = new DigitCount();
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
                         ? null
                         : statement.parse(i, types.get(i), text(params.get(i)), session.timeZone()))
+                .map(digits::add)
                 .toList();
         try (Result result = session.execute(statement, values)) {
             if (result instanceof CopyResult) {

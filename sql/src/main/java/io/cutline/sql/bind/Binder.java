@@ -113,7 +113,12 @@ public final class Binder {
     }
 
     void step() {
-        if (++steps > MAX_STEPS) {
+        step(1);
+    }
+
+    void step(int count) {
+        steps += count;
+        if (steps > MAX_STEPS) {
             throw ErrorCode.TOO_COMPLEX.error("the statement's expressions are too large");
         }
     }

@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 
 /** Binds the expressions of one scope. */
 final class TermBinder {
+    /** Writing out a number such as 1e100000 takes milliseconds. */
+    private static final int STEPS_OF_HUGE_NUMBER = 10_000;
+
     private static final Map<String, String> OPPOSITES =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
 
@@ -88,7 +91,7 @@ final class TermBinder {
         binder.step();
         return Binder.at(term.at(), () -> switch (term) {
             case Term.Name name -> scope.column(name).value();
-            case Term.Numeral numeral -> Typing.number(numeral.text());
+            case Term.Numeral numeral -> number(numeral.text());
             case Term.Text text -> Typing.string(text.value());
             case Term.Truth truth -> truth.value() ? Expr.TRUE : Expr.FALSE;
             case Term.Null _ -> Typing.nullLiteral();
@@ -259,5 +262,11 @@ final class TermBinder {
 
     private Expr standIn(Subquery subquery) {
         return binder.workspace().standIn(subquery);
+    }
+
+    private Expr number(String text) {
+        Expr number = Typing.number(text);
+        binder.step(number instanceof Expr.Literal ? 0 : STEPS_OF_HUGE_NUMBER);
+        return number;
     }
 }

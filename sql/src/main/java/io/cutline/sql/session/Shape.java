@@ -47,13 +47,17 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
                 inList = token.is("(") && before.isIn(LISTS);
             } else if ((token.kind() == Kind.STRING || token.kind() == Kind.NUMBER)
                     && (before.isIn(BEFORE) || (inList && (before.is("(") || before.is(","))))
-                    && !written.get(i + 1).isIn(NOT_AFTER)) {
-                literals.add((Expr.Literal)
-                        (token.kind() == Kind.STRING ? Typing.string(token.text()) : Typing.number(token.text())));
+                    && !written.get(i + 1).isIn(NOT_AFTER)
+                    && constantOf(token) instanceof Expr.Literal literal) {
+                literals.add(literal);
                 tokens.set(i, new Token(Kind.PARAMETER, Integer.toString(literals.size()), token.at()));
             }
         }
         return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone);
+    }
+
+    private static Expr constantOf(Token token) {
+        return token.kind() == Kind.STRING ? Typing.string(token.text()) : Typing.number(token.text());
     }
 
     /** Equal for shapes that mean the same, whatever their blanks, comments, case and zone. */

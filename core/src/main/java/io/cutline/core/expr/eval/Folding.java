@@ -85,10 +85,21 @@ public final class Folding {
             long before = call.args().stream()
                     .mapToLong(arg -> ObjectVector.widthOf(((Expr.Literal) arg).value()))
                     .sum();
-            return ObjectVector.widthOf(folded.value()) - before <= MOST_GROWTH_BYTES ? folded : call;
+            return isWorthKeeping(folded, before) ? folded : call;
         } catch (CutlineException _) {
             return call;
         }
+    }
+
+    /** The literal for a value that was read from this text, or else a cast that reads it again, as {@code 1e100000} needs. */
+    public static Expr ofText(String text, Type type, Object value) {
+        Expr.Literal written = new Expr.Literal(Type.TEXT, text);
+        Expr.Literal read = new Expr.Literal(type, value);
+        return isWorthKeeping(read, ObjectVector.widthOf(text)) ? read : Exprs.call(Op.CAST, type, written);
+    }
+
+    private static boolean isWorthKeeping(Expr.Literal folded, long bytesBefore) {
+        return ObjectVector.widthOf(folded.value()) - bytesBefore <= MOST_GROWTH_BYTES;
     }
 
     /** Had a call on constants not failed or grown, it would be a literal by now. */

@@ -52,7 +52,9 @@ final class Coercion {
             throw ErrorCode.CANNOT_CAST.error("cannot cast type ", expr.type().sqlName(), " to ", type.sqlName());
         }
         if (expr instanceof Expr.Literal literal && expr.type() == Type.UNKNOWN) {
-            return new Expr.Literal(type, literal.value() instanceof String text ? TextFormat.parse(type, text) : null);
+            return literal.value() instanceof String text
+                    ? Folding.ofText(text, type, TextFormat.parse(type, text))
+                    : new Expr.Literal(type, null);
         }
         return Folding.foldRoot(Exprs.call(Op.CAST, type, expr));
     }

@@ -57,7 +57,7 @@ public final class Typing {
         BigDecimal value = (BigDecimal) TextFormat.parse(Type.NUMERIC, text);
         int bits = value.unscaledValue().bitLength();
         if (bits >= Long.SIZE || text.chars().anyMatch(c -> c == '.' || c == 'e' || c == 'E')) {
-            return new Expr.Literal(Type.NUMERIC, value);
+            return Folding.ofText(text, Type.NUMERIC, value);
         }
         return new Expr.Literal(bits < Integer.SIZE ? Type.INTEGER : Type.BIGINT, value.longValue());
     }
