@@ -4,6 +4,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
+import io.cutline.join.operator.Memory;
 import io.cutline.join.plan.Plan;
 import java.util.List;
 import java.util.Map;
@@ -43,4 +44,7 @@ public interface Engine {
 
     /** The lines of EXPLAIN: which side would drive each join now, and how its keys would travel. */
     List<String> explain(Query query);
+
+    /** An account with one query's limit on this node, for what a statement holds outside the engine. The caller closes it. */
+    Memory newAccount();
 }

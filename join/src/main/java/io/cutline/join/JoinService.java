@@ -104,6 +104,11 @@ public final class JoinService implements Engine, AutoCloseable {
         }
     }
 
+    @Override
+    public Memory newAccount() {
+        return coordinator.accounts().get();
+    }
+
     /** Scans one index at the query's cut, in place of the query's plan. */
     public Execution scan(Query query, String index, ScanSpec spec) {
         Flow flow = new Flow(new Flow.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());

@@ -4,6 +4,7 @@ import io.cutline.cut.Cut;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
 import io.cutline.join.JoinService;
+import io.cutline.join.operator.Memory;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +52,11 @@ public final class ReusingEngine implements Engine, AutoCloseable {
     @Override
     public List<String> explain(Query query) {
         return plain.explain(query);
+    }
+
+    @Override
+    public Memory newAccount() {
+        return plain.newAccount();
     }
 
     @Override

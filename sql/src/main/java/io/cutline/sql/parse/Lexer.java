@@ -1,6 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,10 @@ public final class Lexer {
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
     private static final int MAX_OPERATOR_LENGTH = 63;
     private static final int MAX_TOKENS = 2_000_000;
+    private static final int TOKENS_PER_CHARGE = 4096;
+
+    /** The token, and its share of the syntax tree and the plan. */
+    private static final long BYTES_PER_TOKEN = 200;
 
     private final String text;
     private int at;
@@ -20,10 +25,18 @@ public final class Lexer {
 
     /** The statements that are not empty, each closed by an END token. */
     public static List<List<Token>> statements(String text) {
+        return statements(text, _ -> {});
+    }
+
+    /** @param memory is charged for a long text's tokens as they are read, and for all that will be made of them */
+    public static List<List<Token>> statements(String text, MemoryAccount memory) {
         Lexer lexer = new Lexer(text);
         List<List<Token>> statements = new ArrayList<>();
         List<Token> current = new ArrayList<>();
         for (int count = 0; count < MAX_TOKENS; count++) {
+            if ((count + 1) % TOKENS_PER_CHARGE == 0) {
+                memory.add(TOKENS_PER_CHARGE * BYTES_PER_TOKEN);
+            }
             Token token = lexer.next();
             if (token.kind() != Kind.END && !token.is(";")) {
                 current.add(token);

@@ -1,6 +1,5 @@
 package io.cutline.sql.session;
 
-import com.google.common.collect.Iterators;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
@@ -10,7 +9,6 @@ import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.algebra.Lists;
-import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
@@ -31,10 +29,12 @@ final class SqlSession implements Session {
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
+    private final LongTexts texts;
     private final Map<String, Prepared> named = new HashMap<>();
 
     SqlSession(SqlService.Host host, Settings settings) {
         this.host = host;
+        this.texts = new LongTexts(host.engine());
         this.compiler = host.compiler();
         this.settings = settings;
         this.transaction = new Transaction(host, settings);
@@ -44,14 +44,29 @@ final class SqlSession implements Session {
     @Override
     public Iterator<Result> run(String text) {
         List<List<Token>> statements = guarded(() -> {
-            List<List<Token>> all = Lexer.statements(text);
+            List<List<Token>> all = texts.read(text);
             if (all.size() > 1) {
                 // A syntax error anywhere keeps them all from running.
                 all.forEach(Parser::parse);
             }
             return all;
         });
-        return Iterators.transform(statements.iterator(), tokens -> guarded(() -> run(tokens)));
+        Iterator<List<Token>> each = statements.iterator();
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                if (!each.hasNext()) {
+                    texts.releaseLast();
+                }
+                return each.hasNext();
+            }
+
+            @Override
+            public Result next() {
+                List<Token> tokens = each.next();
+                return guarded(() -> run(tokens));
+            }
+        };
     }
 
     private Result run(List<Token> tokens) {
@@ -67,7 +82,7 @@ final class SqlSession implements Session {
     @Override
     public Prepared prepare(String text, List<Type> declared) {
         return guarded(() -> {
-            List<List<Token>> statements = Lexer.statements(text);
+            List<List<Token>> statements = texts.read(text);
             List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
             if (statements.size() > 1) {
                 throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
@@ -159,6 +174,7 @@ final class SqlSession implements Session {
     private Result deallocate(String name) {
         if (name == null) {
             named.keySet().removeIf(other -> !other.isEmpty());
+            texts.release(other -> !other.isEmpty());
             return TextResult.done("DEALLOCATE ALL");
         }
         recall(name);
@@ -186,6 +202,7 @@ final class SqlSession implements Session {
                     ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
         }
         named.put(name, statement);
+        texts.nameLast(name);
     }
 
     @Override
@@ -200,6 +217,7 @@ final class SqlSession implements Session {
     @Override
     public void forget(String name) {
         named.remove(name);
+        texts.release(name::equals);
     }
 
     @Override
@@ -235,6 +253,7 @@ final class SqlSession implements Session {
 
     @Override
     public void fail() {
+        texts.releaseLast();
         transaction.fail();
     }
 
@@ -246,6 +265,7 @@ final class SqlSession implements Session {
     @Override
     public void close() {
         queries.closeAll();
+        texts.close();
         transaction.end(false);
     }
 
@@ -258,6 +278,7 @@ final class SqlSession implements Session {
     }
 
     private CutlineException aborting(CutlineException failure) {
+        texts.releaseLast();
         transaction.fail();
         return failure;
     }

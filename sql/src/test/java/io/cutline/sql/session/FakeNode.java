@@ -17,6 +17,7 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.join.Engine;
 import io.cutline.join.Execution;
+import io.cutline.join.operator.Memory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -42,6 +43,8 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     /** Gets an element each time that a session begins to wait, for a cut or for rows. */
     final BlockingQueue<String> waits = new LinkedBlockingQueue<>();
 
+    final Memory memory = Memory.ofNode(Long.MAX_VALUE);
+    long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
     Instant now = Instant.parse("2025-01-01T00:00:00Z");
@@ -67,6 +70,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
                 "suppliers",
                 "domain keyword, name text, country keyword, rating double, category keyword, employees integer, verified boolean");
         create("buyers", "buyer_id long, region keyword, tier keyword");
+    }
+
+    @Override
+    public Memory newAccount() {
+        return memory.forQuery(queryBytes, queryBytes);
     }
 
     SqlService service() {

@@ -36,6 +36,29 @@ class SessionTest {
     void closingFreesEverything() {
         session.close();
         assertThat(node.holdsNothing()).isTrue();
+        assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void aLongStatementIsChargedForAsLongAsItIsKept() {
+        String query = QUERY + " WHERE buyer_id IN (0" + ", 1".repeat(10_000) + ")";
+        run(query);
+        assertThat(node.memory.used()).isZero();
+
+        session.remember("kept", session.prepare(query, List.of()));
+        run(QUERY);
+        assertThat(node.memory.used()).isGreaterThan(1 << 20);
+        run("DEALLOCATE kept");
+        assertThat(node.memory.used()).isZero();
+
+        node.queryBytes = 1 << 20;
+        fails(query, ErrorCode.OUT_OF_MEMORY);
+        assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void hugeNumbersAreFewToAStatement() {
+        fails(QUERY + " WHERE buyer_id IN (0" + ", 1e600".repeat(1_000) + ")", ErrorCode.TOO_COMPLEX);
     }
 
     @Test
