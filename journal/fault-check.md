@@ -108,6 +108,29 @@ sound node take 1.3 to 3.9 s. The record does not say which joins had the cache 
 cache off (seed 98) the slowest took 0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended. [reuse-across-cuts.md](reuse-across-cuts.md) has the cause. After the fix (48f5ef8),
 three silences in one shorter run of seed 95 gave 587, 372 and 468 ms.
 
+## What it missed
+
+An outside check of c8af770 found lost writes and outages that this one had passed over in dozens of runs. There were five reasons.
+
+- **Faults were shorter than `max_staleness`,** and delays far below any timeout. A node 1.1 to 1.3 s late stops all cuts, and one 2 s late does not,
+  so no single delay would do, and there is now a sweep.
+- **`broken-link` was excused,** as a fault of two nodes. Promise 6 now covers a node that is cut off from some of its peers. Either end
+  can be called that node, so the check excuses only one, and `assembler-link` is dealt once for each.
+- **Each HTTP request counted as a connection of its own,** so promise 3 could not fail there.
+- **The judge expected the bug.** It dropped the NULLs from rows before comparing them, and no document had a field before it was mapped.
+- **Promise 8 was judged by status and not by time,** and no statement was hungry for memory.
+
+[docs/promises.md](../docs/promises.md#the-longer-faults) shows each new fault failing on those nodes. This time the new faults joined the usual
+shuffle, since a check that passes by default on nodes known to be wrong is worth less than old seeds. A seed from before no longer deals the same order.
+
+The relay's old delay holds up one read after another, so that bytes wait between once and twice as long. That is too vague for a window of
+0.2 s, and `slow` has a queue that delays each byte exactly. Its loss was a single wait of 200 ms, where TCP loses the retransmission too and backs off. It now does that, also for `loss`.
+
+Two faults were too mild at first (seed 103). `stutter` sent its two signals by two commands, which let the node run for longer than the 20 ms
+that were meant, and stopped it for 0.9 s. It now uses one command, and 1.3 s. `narrow` did no harm at 1,000 and 2,000 writes/s, and needs a higher `--write-rate`.
+
+The slack for timed writes, 25 ms at the median and 100 ms at p90, was chosen before any run, as well under the 400 ms of delay. The promise gives no number.
+
 ## What was wrong with the check
 
 - When a cluster did not recover, the record was judged while writes were still under way. With seed 62 a `GET` and a query had

@@ -92,7 +92,7 @@ public enum Fault {
                 switch (this) {
                     case SLOW -> 1_200;
                     case SLOW_ASSEMBLER -> 400;
-                    case STUTTER -> 900;
+                    case STUTTER -> 1_300;
                     default -> 0;
                 });
     }
