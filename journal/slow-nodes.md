@@ -58,7 +58,7 @@ would fill any leader's link could pass the lead round for ever, so each copy ac
 
 `SlowNodeTest` gives every node of a flat and of a three-level cluster ten delays from 0.1 to 3 s and four stutters, and every link three faults. With the verdicts
 switched off and the old hold, 20 of its 28 cases fail. The rest check that nothing is replaced where all links are slow or all messages queue, and one delay that is under the cap. The simulation runs the real rule over
-a model of the election; `TakeoverTest` has the real one. The planted bugs are caught about as often as before: 23, 45, 100 and 97 of 100 seeds.
+a model of the election; `TakeoverTest` has the real one, and fails without the takeover. The planted bugs are caught about as often as before: 23, 45, 100 and 97 of 100 seeds.
 
 The fault check on three nodes, oldest cut at a sound node:
 
@@ -69,6 +69,9 @@ The fault check on three nodes, oldest cut at a sound node:
 | delay | 2.1 s at 1.2 s | 1.4 s at 0.1 s, 3.9 s at 0.4 s, 3.1 s at 3 s |
 
 Writes that did not need the slow assembler took 15 ms at the median, and 18 before the fault.
+
+The sweep of ten delays, 10 s at a leader and 10 s at the assembler, broke no promise: the oldest cut was 4.0 s, and the longest stall of writes 2.8 s. Nor did
+14 faults of 15 s on five nodes, with 3.4 and 2.4 s. Under bulks at three times capacity, no lead moved and no detour was taken.
 
 ## Known limits
 
