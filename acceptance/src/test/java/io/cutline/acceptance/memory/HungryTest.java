@@ -12,11 +12,14 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +94,17 @@ class HungryTest {
                 .startsWith("53200")
                 .contains("query_memory");
         assertThat(answer("SELECT count(*) FROM wide")).isEqualTo("[[" + WIDE_ROWS + "]]");
+    }
+
+    @Test
+    void parametersCannotStandForEndlessDigits() {
+        String list = IntStream.rangeClosed(1, 100)
+                .mapToObj(i -> "$" + i + "::numeric")
+                .collect(Collectors.joining(", "));
+        Object[] huge = Collections.nCopies(100, "1e131000").toArray();
+
+        assertThat(cluster.rest(0).sql("SELECT 0 IN (" + list + ")", huge).body())
+                .contains("digits in all");
     }
 
     @Test

@@ -4,12 +4,13 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.apache.lucene.util.IOConsumer;
 
 /**
  * A partial update: objects merge key by key, and any other value replaces. Numbers keep the digits they were sent with.
@@ -25,16 +26,25 @@ public final class Patch {
     private record Value(String json) implements Node {}
 
     private final Members changes;
+    private final int patchBytes;
     private int keys;
 
     /** @throws CutlineException if {@code doc} is not a JSON object */
     public Patch(byte[] doc) {
+        patchBytes = doc.length;
         changes = Json.readObject(doc, this::readMembers);
     }
 
     public byte[] applyTo(byte[] source) {
-        return Json.readObject(source, old -> written(out -> merge(old, changes, out)))
-                .getBytes(StandardCharsets.UTF_8);
+        // Not by way of a string, which with its builder would take six times the document's size.
+        ByteArrayOutputStream merged = new ByteArrayOutputStream(source.length + patchBytes);
+        return Json.readObject(source, old -> {
+            try (JsonGenerator out =
+                    Json.FACTORY.createGenerator(new OutputStreamWriter(merged, StandardCharsets.UTF_8))) {
+                merge(old, changes, out);
+            }
+            return merged.toByteArray();
+        });
     }
 
     /** Writes the object that the parser is at, with its changes. New keys come last. */
@@ -66,7 +76,7 @@ public final class Patch {
             }
             String name = Json.text(json);
             boolean isObject = json.nextToken() == JsonToken.START_OBJECT;
-            members.put(name, isObject ? readMembers(json) : new Value(written(out -> copy(json, out))));
+            members.put(name, isObject ? readMembers(json) : readValue(json));
         }
         return new Members(members);
     }
@@ -107,11 +117,11 @@ public final class Patch {
         }
     }
 
-    private static String written(IOConsumer<JsonGenerator> body) throws IOException {
+    private static Value readValue(JsonParser json) throws IOException {
         StringWriter text = new StringWriter();
         try (JsonGenerator out = Json.FACTORY.createGenerator(text)) {
-            body.accept(out);
+            copy(json, out);
         }
-        return text.toString();
+        return new Value(text.toString());
     }
 }

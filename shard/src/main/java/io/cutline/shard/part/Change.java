@@ -3,6 +3,7 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.document.DocumentParser;
+import java.lang.ref.WeakReference;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -13,11 +14,16 @@ public final class Change {
     /** In place of a sequence number, when a write ends no row. */
     public static final long NO_ROW = -1;
 
+    private static final int WIDE_BYTES = 16 << 10;
+
     private final long seqNo;
     private final long superseded;
     private final Document added;
     private final Mapping mapping;
     private volatile Change next;
+
+    /** Null unless this stands in for a change whose document is too wide to keep. */
+    private WeakReference<Change> standsFor;
 
     private Change(long seqNo, long superseded, Document added, Mapping mapping) {
         this.seqNo = seqNo;
@@ -31,11 +37,23 @@ public final class Change {
         return new Change(seqNo, NO_ROW, null, Mapping.EMPTY);
     }
 
-    /** Links the write with the next number, and gives it. {@code document} is null for a delete. */
+    /**
+     * Links the write with the next number, and gives what to link the one after it to. {@code document} is null for a delete.
+     * A wide one is not reachable from the result, or every shard would keep its last for as long as it is idle.
+     */
     public Change then(long supersededSeqNo, Document document, Mapping writtenUnder) {
         Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder);
         next = following;
-        return following;
+        Change original = standsFor == null ? null : standsFor.get();
+        if (original != null) {
+            original.next = following;
+        }
+        if (document == null || document.sizeInBytes() <= WIDE_BYTES) {
+            return following;
+        }
+        Change standIn = through(following.seqNo);
+        standIn.standsFor = new WeakReference<>(following);
+        return standIn;
     }
 
     /** Null until there is one. */

@@ -20,7 +20,7 @@ final class EntryApplier {
      * A tail is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
      * entry's updates are refused. It is the same on every node, whatever its heap, since all copies must refuse alike.
      */
-    private static final long MOST_REWRITTEN_BYTES = 32 << 20;
+    private static final long MOST_REWRITTEN_BYTES = 12 << 20;
 
     private final View view;
     private final DocumentParser parser;

@@ -71,8 +71,8 @@ class WideDocumentsTest {
 
             List<WriteResult> results = apply(one, Collections.nCopies(20, update));
 
-            assertThat(results.subList(0, 8)).allMatch(WriteResult.Applied.class::isInstance);
-            assertThat(results.subList(8, 20)).allMatch(result -> failedWith(result, ErrorCode.OVERLOADED));
+            assertThat(results.subList(0, 3)).allMatch(WriteResult.Applied.class::isInstance);
+            assertThat(results.subList(3, 20)).allMatch(result -> failedWith(result, ErrorCode.OVERLOADED));
             assertThat(apply(one, List.of(update))).allMatch(WriteResult.Applied.class::isInstance);
         }
     }
