@@ -65,7 +65,14 @@ From longer runs, with a heap dump each:
    and an update's buffers. Each shard also kept its last document for as long as it was idle. That is mended, an update no longer
    goes through a string, and the bound on rewriting, which was 32 MB, was lowered.
 
-RESULTS
+After that, seeds 2 and 3 each passed 100 rounds: 1,600 statements and 400 bulks. Statements have 2 s, so many end by timeout.
+
+## What it costs
+
+We compared CPU time for four narrow queries over 200,000 rows, before and after, on a busy machine, so only large differences
+show. At first `max(length(upper(d) || n))` took 44 ms against 31, with a function asking for room twice on each row. It
+now asks for 32 KB ahead, and took 26 to 29 ms against 25 to 26. A join with a sum, a `LIKE` on a text field and a top 100 were within
+the noise.
 
 ## What is still open
 

@@ -27,6 +27,9 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
 
     private static final int BYTES_PER_OBJECT = 48;
 
+    /** So that narrow rows seldom have to ask. */
+    private static final int ROOM_AHEAD_BYTES = 32 << 10;
+
     interface Body {
         Object apply(Args args);
     }
@@ -92,31 +95,43 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
         Vector[] columns = new Vector[args.size()];
         Arrays.setAll(columns, i -> args.get(i).evaluate(rows));
         long argumentBytes = scratch.heldBytes() - heldBefore;
+        boolean makesObjects = type.storage() == Type.Storage.OBJECT;
         Args current = new Args(new Object[columns.length]);
         VectorBuilder result = new VectorBuilder(type, rows.count());
+        long madeBytes = 0;
+        long roomBytes = 0;
         for (int row = 0; row < rows.count(); row++) {
             boolean anyNull = false;
             long chars = 0;
             for (int i = 0; i < columns.length; i++) {
-                current.values()[i] = columns[i].get(row);
-                anyNull |= current.get(i) == null;
-                chars += length(current.get(i));
+                Object value = columns[i].get(row);
+                current.values()[i] = value;
+                anyNull |= value == null;
+                chars += length(value);
             }
-            result.add(strict && anyNull ? null : apply(current, chars, scratch));
+            if (strict && anyNull) {
+                result.addNull();
+                continue;
+            }
+            long neededBytes =
+                    madeBytes + WORKING_BYTES_PER_CHAR * (growth == null ? chars : chars + addedChars(current));
+            if (neededBytes >= roomBytes) {
+                roomBytes = neededBytes + ROOM_AHEAD_BYTES;
+                scratch.makeRoom(roomBytes);
+            }
+            Object value = body.apply(current);
+            madeBytes += makesObjects ? BYTES_PER_OBJECT + ObjectVector.widthOf(value) : 0;
+            result.add(value);
         }
         scratch.release(argumentBytes);
+        scratch.hold(madeBytes);
         return result.build();
     }
 
-    private Object apply(Args row, long chars, Scratch scratch) {
-        long addedChars = Math.max(0, growth.applyAsLong(row));
-        Strings.checkGrowth(addedChars);
-        scratch.makeRoom(WORKING_BYTES_PER_CHAR * (chars + addedChars));
-        Object value = body.apply(row);
-        if (type.storage() == Type.Storage.OBJECT) {
-            scratch.hold(BYTES_PER_OBJECT + ObjectVector.widthOf(value));
-        }
-        return value;
+    private long addedChars(Args row) {
+        long added = Math.max(0, growth.applyAsLong(row));
+        Strings.checkGrowth(added);
+        return added;
     }
 
     private static int length(Object value) {

@@ -58,7 +58,7 @@ final class TextFunctions {
     }
 
     /**
-     * How many characters a call may need for a row, beyond those of its text arguments. A function that can make its result much
+     * How many characters a call may need for a row, beyond those of its text arguments, or null for none. A function that can make its result much
      * longer than its arguments must be here, so that the memory is charged first.
      */
     static ToLongFunction<Args> growth(Expr.Call call) {
@@ -70,11 +70,9 @@ final class TextFunctions {
             case CONCAT_WS -> a -> a.get(0) == null ? 0 : digits(a) + a.text(0).length() * (a.count() - 2L);
             // A pattern is compiled through three arrays of code points.
             case LIKE, ILIKE, MATCH ->
-                call.arg(1) instanceof Expr.Literal
-                        ? _ -> 0
-                        : a -> 3L * a.text(1).length();
+                call.arg(1) instanceof Expr.Literal ? null : a -> 3L * a.text(1).length();
             case LIKE_ESCAPE -> a -> 3L * a.text(0).length();
-            default -> _ -> 0;
+            default -> null;
         };
     }
 
