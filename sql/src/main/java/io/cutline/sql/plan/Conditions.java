@@ -97,6 +97,35 @@ final class Conditions {
         return implied;
     }
 
+    /** Whether some condition is sure not to hold for a row in which all these variables are NULL. False if in doubt. */
+    static boolean rejectNulls(List<Expr> conditions, BitSet nulls) {
+        return conditions.stream().anyMatch(condition -> rejectsNulls(condition, nulls));
+    }
+
+    private static boolean rejectsNulls(Expr condition, BitSet nulls) {
+        return switch (condition) {
+            case Expr.Call and when and.op() == Op.AND -> rejectNulls(and.args(), nulls);
+            case Expr.Call or when or.op() == Op.OR -> or.args().stream().allMatch(arg -> rejectsNulls(arg, nulls));
+            case Expr.Call test when test.op() == Op.IS_NOT_NULL -> isNull(test.arg(0), nulls);
+            default -> isNull(condition, nulls);
+        };
+    }
+
+    /**
+     * A fragile step is not counted. It would make an outer join inner and sink into its side, where it would meet rows that
+     * join nothing.
+     */
+    private static boolean isNull(Expr value, BitSet nulls) {
+        return switch (value) {
+            case Ref variable -> nulls.get(variable.index());
+            case Expr.Call call ->
+                !Terms.isFragileStep(call)
+                        && (Exprs.isStrict(call.op()) || isInConstants(call))
+                        && call.args().stream().anyMatch(arg -> isNull(arg, nulls));
+            default -> false;
+        };
+    }
+
     /** Only a comparison will do: equal values may differ in other ways, as 0 and -0 do in print. */
     private static boolean isBound(Expr.Call call) {
         return ((call.op().isComparison() && Terms.isConstant(call.arg(1))) || isInConstants(call))
@@ -107,7 +136,7 @@ final class Conditions {
         return Exprs.withoutWidening(expr) instanceof Ref;
     }
 
-    static boolean isInConstants(Expr.Call call) {
+    private static boolean isInConstants(Expr.Call call) {
         return call.op() == Op.IN && call.args().stream().skip(1).allMatch(Terms::isConstant);
     }
 

@@ -1,6 +1,2 @@
-/**
- * From algebra to the engine's plan: joins are ordered, Calcite's rules move the conditions, and columns are trimmed.
- *
- * <p>Calcite's types and arithmetic are not PostgreSQL's, so it is shown the relational operators and nothing of values.
- */
+/** From algebra to a logical plan: joins are lined up, conditions are pushed down, and unused columns are trimmed. */
 package io.cutline.sql.plan;

@@ -91,7 +91,7 @@ public final class SqlService implements Sessions {
         return new Rehearsal(host, samples, limit).run();
     }
 
-    /** Plans some queries over an imaginary index, so that no client waits for Calcite to load. Takes a second or two. */
+    /** Plans some queries over an imaginary index, so that no client waits for the planner to load. */
     public void warmUp() {
         Mapping mapping = new Mapping(List.of(
                 new Mapping.Field("k", FieldType.KEYWORD),
