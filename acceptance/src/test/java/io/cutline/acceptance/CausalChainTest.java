@@ -8,6 +8,7 @@ import io.cutline.harness.client.RestClient;
 import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
 import io.cutline.harness.load.Loader;
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Schedule;
 import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
@@ -80,7 +81,10 @@ class CausalChainTest {
             var acknowledged = new LongAdder();
             List<Runnable> clients = new ArrayList<>();
             clients.add(() -> background.run(
-                    schedule, WRITE_RATE, new SplittableRandom(2), bulk -> acknowledged.add(bulk.acknowledged())));
+                    schedule,
+                    Rate.of(WRITE_RATE),
+                    new SplittableRandom(2),
+                    bulk -> acknowledged.add(bulk.acknowledged())));
             IntStream.range(0, CHAINS).forEach(chain -> clients.add(() -> writeChain(cluster, chain)));
             IntStream.range(0, NODES).forEach(node -> clients.add(() -> read(cluster.rest(node))));
             List<CompletableFuture<Void>> running =

@@ -2,6 +2,7 @@ package io.cutline.harness.bench;
 
 import io.cutline.harness.client.Router;
 import io.cutline.harness.history.Answer;
+import io.cutline.harness.load.IdleCursors;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.local.Processes;
 import io.cutline.harness.report.Recording;
@@ -119,6 +120,9 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 traffic.seconds > 0 && traffic.warmUpSeconds >= 0,
                 "--duration must be positive, and --warmup not negative");
+        require(
+                !traffic.surges() || traffic.seconds > 2 * traffic.surgeMarginSeconds,
+                "--duration must exceed twice --surge-margin");
         require(traffic.connections > 0, "--connections must be positive");
         require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
         require(fault.kinds.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
@@ -157,7 +161,8 @@ public final class BenchCommand implements Callable<Integer> {
             new Loader(router, data).awaitCut();
         }
         List<Answer> answers = new ArrayList<>();
-        try (var generator = new Generator(target, router, records, traffic, fault, seed)) {
+        try (var _ = new IdleCursors(router.nodes(), traffic.idleCursors);
+                var generator = new Generator(target, router, records, traffic, fault, seed)) {
             DoubleFunction<Recording> runAt = rate -> {
                 System.out.printf(
                         "Offering %.1f joins/s and %.0f writes/s: %d s of warm-up, then %d s timed%n",
@@ -168,8 +173,8 @@ public final class BenchCommand implements Callable<Integer> {
                         router.nodes().size(),
                         traffic.settings().cache(),
                         traffic.inline,
-                        rate,
-                        traffic.writeRate,
+                        traffic.withSurge(rate, traffic.surgeJoins),
+                        traffic.withSurge(traffic.writeRate, traffic.surgeWrites),
                         traffic.seconds,
                         loadSeconds));
                 answers.addAll(run.answers());

@@ -20,7 +20,7 @@ final class FaultOptions {
     @Option(
             names = "--fault",
             split = ",",
-            paramLabel = "kill|pause|slow|partition",
+            paramLabel = "kill|pause|slow|partition|wipe|restart",
             description = "Does this to one node in the timed part, and brings it back. Several take turns.")
     List<Outage.Kind> kinds = List.of();
 
@@ -39,7 +39,7 @@ final class FaultOptions {
     @Option(
             names = "--fault-seconds",
             paramLabel = "SECONDS",
-            description = "For how long (default: a third of the turn).")
+            description = "For how long (default: a third of the turn; wipe and restart start it again at once).")
     Optional<Integer> seconds;
 
     boolean cutsLinks() {
@@ -52,20 +52,29 @@ final class FaultOptions {
         if (target instanceof Target.Own own) {
             for (Outage.Kind kind : kinds) {
                 long turn = schedule.end() / kinds.size();
-                int drawn = node.orElse(random.nextInt(own.nodes().size()));
+                int drawn = node.orElse(
+                        kind == Outage.Kind.RESTART
+                                ? outages.size() % own.nodes().size()
+                                : random.nextInt(own.nodes().size()));
                 schedule.sleepUntil(outages.size() * turn
                         + at.map(TimeUnit.SECONDS::toNanos).orElse(turn / 4));
                 int victim =
                         atAssembler ? own.cluster().holderOf("cut_assembler").orElseThrow() : drawn;
                 long from = schedule.now();
-                long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(turn / 3);
+                long until = from + seconds.map(TimeUnit.SECONDS::toNanos).orElse(kind.awaitsGreen() ? 0 : turn / 3);
                 Runnable undo = harm(kind, own, victim, schedule, until);
                 schedule.sleepUntil(until);
-                outages.add(new Outage(kind, victim, from, schedule.now()));
+                long back = schedule.now();
                 undo.run();
+                outages.add(new Outage(kind, victim, from, back, kind.awaitsGreen() ? green(own, schedule) : back));
             }
         }
         return outages;
+    }
+
+    private static long green(Target.Own target, Schedule schedule) {
+        target.cluster().awaitGreen();
+        return schedule.now();
     }
 
     /** Gives the way to undo it. */
@@ -74,6 +83,15 @@ final class FaultOptions {
         return switch (kind) {
             case KILL -> {
                 cluster.kill(victim);
+                yield () -> cluster.startNode(victim);
+            }
+            case WIPE -> {
+                cluster.kill(victim);
+                cluster.wipeDisk(victim);
+                yield () -> cluster.startNode(victim);
+            }
+            case RESTART -> {
+                cluster.stop(victim);
                 yield () -> cluster.startNode(victim);
             }
             case PAUSE -> {

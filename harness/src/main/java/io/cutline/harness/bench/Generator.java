@@ -66,11 +66,11 @@ final class Generator implements AutoCloseable {
         Threads.runAll(List.of(
                 () -> queries.run(
                         schedule,
-                        setup.joinRate() / traffic.share.of(),
+                        setup.joinRate().dividedBy(traffic.share.of()),
                         queryMix,
                         forJoins,
                         new QueryLoad.Listener(joins::add, answers::add)),
-                () -> writes.run(schedule, setup.writeRate() / traffic.share.of(), forWrites, bulks::add),
+                () -> writes.run(schedule, setup.writeRate().dividedBy(traffic.share.of()), forWrites, bulks::add),
                 () -> usage.addAll(new Meter(target::nodes).watch(schedule, setup.seconds())),
                 () -> outages.addAll(fault.inject(target, schedule, random))));
         return new Recording(setup, List.copyOf(joins), List.copyOf(bulks), List.copyOf(answers), usage, outages);

@@ -1,6 +1,7 @@
 package io.cutline.harness.bench;
 
 import io.cutline.harness.load.QueryLoad;
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.QueryKind;
@@ -11,6 +12,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
@@ -38,6 +40,24 @@ final class TrafficOptions {
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "The same load before it, untimed.")
     int warmUpSeconds = 30;
+
+    @Option(names = "--surge-joins", paramLabel = "N", description = "Joins a second during a surge of load.")
+    Optional<Double> surgeJoins;
+
+    @Option(names = "--surge-writes", paramLabel = "N", description = "Writes a second during it.")
+    Optional<Double> surgeWrites;
+
+    @Option(
+            names = "--surge-margin",
+            paramLabel = "SECONDS",
+            description = "How much of the timed part comes before the surge, and after.")
+    int surgeMarginSeconds = 15;
+
+    @Option(
+            names = "--idle-cursors",
+            paramLabel = "N",
+            description = "First opens this many exports, and leaves them unread.")
+    int idleCursors;
 
     @Option(names = "--connections", paramLabel = "N", description = "SQL connections.")
     int connections = 900;
@@ -79,6 +99,18 @@ final class TrafficOptions {
 
     double joinRate(Profile profile) {
         return joinRate.orElse(profile == Profile.EXPLOSION ? EXPLOSION_JOIN_RATE : JOIN_RATE);
+    }
+
+    boolean surges() {
+        return surgeJoins.isPresent() || surgeWrites.isPresent();
+    }
+
+    Rate withSurge(double steady, Optional<Double> surge) {
+        return new Rate(
+                steady,
+                surge.orElse(steady),
+                TimeUnit.SECONDS.toNanos(surgeMarginSeconds),
+                TimeUnit.SECONDS.toNanos(seconds - surgeMarginSeconds));
     }
 
     QueryMix mix(Dataset data, long seed) {

@@ -16,6 +16,7 @@ import io.cutline.harness.history.Verdict;
 import io.cutline.harness.history.WriteLog;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.load.QueryLoad;
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Sample;
 import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
@@ -83,7 +84,7 @@ final class Harborline {
     void write(RandomGenerator random) {
         writes.run(
                 notebook.clock(),
-                load.writeRate,
+                Rate.of(load.writeRate),
                 random,
                 bulk -> notebook.add(new Event.Bulk(span(bulk), bulk.acknowledged(), bulk.ok())));
     }
@@ -107,7 +108,11 @@ final class Harborline {
         try (var queries =
                 new QueryLoad(router, new QueryLoad.Settings(Math.ceilDiv(load.connections, parts), cache, false))) {
             queries.run(
-                    notebook.clock(), load.joinRate / parts, mix, random, new QueryLoad.Listener(note, answers::add));
+                    notebook.clock(),
+                    Rate.of(load.joinRate / parts),
+                    mix,
+                    random,
+                    new QueryLoad.Listener(note, answers::add));
         }
     }
 

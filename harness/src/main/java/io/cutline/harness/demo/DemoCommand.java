@@ -7,6 +7,7 @@ import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
 import io.cutline.harness.load.Loader;
 import io.cutline.harness.load.ProgressBar;
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Schedule;
 import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
@@ -53,7 +54,7 @@ public final class DemoCommand implements Runnable {
             load(router, data);
             var writes = new WriteLoad(router, new WriteMix(data, Share.ALL, random.split()), History.NONE);
             CompletableFuture<Void> writing =
-                    Threads.start(() -> writes.run(Schedule.endless(), writeRate, random, _ -> {}));
+                    Threads.start(() -> writes.run(Schedule.endless(), Rate.of(writeRate), random, _ -> {}));
             showExample(cluster.rest(0));
             showHowToConnect(cluster);
             writing.join();

@@ -54,7 +54,7 @@ public final class QueryLoad implements AutoCloseable {
     }
 
     /** Returns when the schedule has ended and every query is answered or given up. */
-    public void run(Schedule schedule, double perSecond, QueryMix mix, RandomGenerator random, Listener listener) {
+    public void run(Schedule schedule, Rate perSecond, QueryMix mix, RandomGenerator random, Listener listener) {
         var run = new Run(schedule, listener);
         CompletableFuture<Void> served = Threads.start(() -> Threads.runAll(analysts.stream()
                 .<Runnable>map(analyst -> () -> run.serve(analyst))

@@ -29,6 +29,11 @@ public sealed interface Sample extends Serializable {
         static Join failed(Timing timing, String error, QueryKind kind) {
             return new Join(timing, error, kind, false, 0, 0);
         }
+
+        /** An error begins with its SQLSTATE, and class 53 is for want of resources. */
+        public boolean refused() {
+            return !ok() && error.startsWith("53");
+        }
     }
 
     /** @param unknown how many writes got a 5xx or no answer */
@@ -40,6 +45,11 @@ public sealed interface Sample extends Serializable {
 
     /** From the planned time. A failure is infinitely slow. */
     default double latencyMillis() {
-        return ok() ? (timing().done() - timing().planned()) / 1e6 : Double.POSITIVE_INFINITY;
+        return ok() ? elapsedMillis() : Double.POSITIVE_INFINITY;
+    }
+
+    /** From the planned time until the answer or the failure. */
+    default double elapsedMillis() {
+        return (timing().done() - timing().planned()) / 1e6;
     }
 }

@@ -46,13 +46,16 @@ public final class Schedule {
      * Calls {@code arrival} with each planned time of a Poisson process, when that time has come. The plan takes no
      * notice of how late the calls are, which is what makes the loop open.
      */
-    void poisson(double perSecond, RandomGenerator random, LongConsumer arrival) {
-        double meanGap = TimeUnit.SECONDS.toNanos(1) / perSecond;
-        for (double planned = start + meanGap * random.nextExponential();
+    void poisson(Rate rate, RandomGenerator random, LongConsumer arrival) {
+        for (double planned = next((double) start, rate, random);
                 planned < (double) end;
-                planned += meanGap * random.nextExponential()) {
+                planned = next(planned, rate, random)) {
             sleepUntil((long) planned);
             arrival.accept((long) planned);
         }
+    }
+
+    private static double next(double last, Rate rate, RandomGenerator random) {
+        return last + TimeUnit.SECONDS.toNanos(1) / rate.at(last) * random.nextExponential();
     }
 }

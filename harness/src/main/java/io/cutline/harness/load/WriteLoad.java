@@ -37,9 +37,9 @@ public final class WriteLoad implements AutoCloseable {
     }
 
     /** Returns when the schedule has ended and every bulk is answered or given up. {@code samples} is called from many threads. */
-    public void run(Schedule schedule, double writesPerSecond, RandomGenerator random, Consumer<Sample.Bulk> samples) {
+    public void run(Schedule schedule, Rate writesPerSecond, RandomGenerator random, Consumer<Sample.Bulk> samples) {
         var inFlight = new InFlight(MOST_IN_FLIGHT);
-        schedule.poisson(writesPerSecond * 2 / (SMALLEST_BULK + LARGEST_BULK), random, planned -> {
+        schedule.poisson(writesPerSecond.dividedBy((SMALLEST_BULK + LARGEST_BULK) / 2.0), random, planned -> {
             int size = random.nextInt(SMALLEST_BULK, LARGEST_BULK + 1);
             if (!inFlight.offer(() -> samples.accept(send(size, planned, schedule)))) {
                 samples.accept(new Sample.Bulk(Sample.Timing.unsent(planned), "too many bulks in flight", size, 0, 0));

@@ -174,6 +174,15 @@ public final class LocalCluster implements AutoCloseable {
         processes.kill(node(node).pid());
     }
 
+    /** SIGTERM. Returns once the process is gone. */
+    public void stop(int node) {
+        down.add(node);
+        ProcessHandle.of(node(node).pid()).ifPresent(process -> {
+            process.destroy();
+            Processes.awaitDeath(List.of(process));
+        });
+    }
+
     /** SIGKILL for all nodes at once. */
     public void killAll() {
         IntStream.range(0, nodes.size()).forEach(down::add);

@@ -102,6 +102,10 @@ public final class Processes {
     /** Sends SIGKILL to all at once, and returns when they have let go of their ports and files. */
     private static void kill(List<ProcessHandle> processes) {
         processes.forEach(ProcessHandle::destroyForcibly);
+        awaitDeath(processes);
+    }
+
+    static void awaitDeath(List<ProcessHandle> processes) {
         long deadline = System.nanoTime() + DEATH.toNanos();
         while (processes.stream().anyMatch(ProcessHandle::isAlive) && System.nanoTime() < deadline) {
             LockSupport.parkNanos(POLL.toNanos());

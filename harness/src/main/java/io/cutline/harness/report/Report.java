@@ -3,6 +3,7 @@ package io.cutline.harness.report;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.cutline.harness.client.Json;
 import io.cutline.harness.history.Verdict;
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Sample;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  * The result of a benchmark, in the shape of its JSON file.
  *
  * @param aroundFault the time before the first fault, and the 30 seconds around each fault and each return
+ * @param aroundSurge the time before a surge of load, the surge, and the time from 5 seconds after it
  * @param errors the commonest reasons for failed requests, warm-up included, and how often each came
  */
 public record Report(
@@ -26,10 +28,12 @@ public record Report(
         List<Step> timeline,
         List<Outage> outages,
         Map<String, Window> aroundFault,
+        Map<String, Window> aroundSurge,
         Map<String, Long> errors,
         Verdict verdict) {
     private static final int LEAD_SECONDS = 5;
     private static final int TRAIL_SECONDS = 25;
+    private static final int SECONDS_TO_RECOVER = 5;
     private static final int ERRORS_SHOWN = 8;
     private static final int ERROR_CHARS = 300;
 
@@ -47,6 +51,7 @@ public record Report(
                 timeline(run),
                 run.outages(),
                 aroundFault(run),
+                aroundSurge(run),
                 errors(run),
                 verdict);
     }
@@ -89,6 +94,24 @@ public record Report(
             String which = run.outages().size() == 1 ? "" : " " + (run.outages().indexOf(outage) + 1);
             windows.put("fault" + which, Window.of(run, from - LEAD_SECONDS, from + TRAIL_SECONDS));
             windows.put("return" + which, Window.of(run, back - LEAD_SECONDS, back + TRAIL_SECONDS));
+        }
+        return windows;
+    }
+
+    private static Map<String, Window> aroundSurge(Recording run) {
+        Map<String, Window> windows = new LinkedHashMap<>();
+        Rate rate = run.setup().joinRate().surges()
+                ? run.setup().joinRate()
+                : run.setup().writeRate();
+        if (rate.surges()) {
+            windows.put("before", Window.of(run, 0, rate.from() / 1e9 - 1));
+            windows.put("surge", Window.of(run, rate.from() / 1e9, rate.to() / 1e9));
+            windows.put(
+                    "after",
+                    Window.of(
+                            run,
+                            rate.to() / 1e9 + SECONDS_TO_RECOVER,
+                            run.setup().seconds()));
         }
         return windows;
     }

@@ -19,6 +19,12 @@ public final class ReportPrinter {
         timeline(report.timeline());
         latencies(report.timed());
         faultWindows(report.aroundFault());
+        for (Outage outage : report.outages()) {
+            outage.greenAfterSeconds()
+                    .ifPresent(seconds ->
+                            out.printf("node %d was green %.1f s after its start%n", outage.node(), seconds));
+        }
+        surgeWindows(report.aroundSurge());
         out.println();
         report.errors().forEach((error, count) -> out.printf("failed %d times: %s%n", count, error));
         verdict(report.verdict());
@@ -85,6 +91,33 @@ public final class ReportPrinter {
                 100 * window.acknowledgedShare()));
     }
 
+    private void surgeWindows(Map<String, Window> windows) {
+        if (windows.isEmpty()) {
+            return;
+        }
+        out.printf(
+                "%nwindow   answers/s   p50 ms   p99 ms  refused  their p99  failed  writes/s within 2 s  refused/s  saved  cut age max%n");
+        windows.forEach((name, window) -> {
+            Shedding shed = window.shedding();
+            out.printf(
+                    "%-8s %9.0f %8.1f %8.1f %8d %10.0f %7d %20.0f %10.0f %5.1f%% %12.0f%n",
+                    name,
+                    window.joinsPerSecond(),
+                    shed.answered().p50(),
+                    shed.answered().p99(),
+                    shed.refused().count(),
+                    shed.refused().p99(),
+                    shed.otherFailures(),
+                    shed.promptWritesPerSecond(),
+                    shed.refusedWritesPerSecond(),
+                    100 * window.acknowledgedShare(),
+                    window.cutAge().max());
+        });
+        out.print("answers a second in the surge:");
+        windows.get("surge").shedding().answersPerSecond().forEach((kind, rate) -> out.printf(" %s %.1f", kind, rate));
+        out.println();
+    }
+
     private void verdict(Verdict verdict) {
         verdict.wrong().stream().limit(WRONG_SHOWN).forEach(wrong -> out.println("WRONG ANSWER: " + wrong));
         out.printf(
@@ -104,7 +137,9 @@ public final class ReportPrinter {
             return;
         }
         out.printf("RESULT profile=%s seed=%d cache=%s", setup.profile(), setup.seed(), setup.cache() ? "on" : "off");
-        out.printf(" load_s=%.1f offered_joins=%.1f", setup.loadSeconds(), setup.joinRate());
+        out.printf(
+                " load_s=%.1f offered_joins=%.1f",
+                setup.loadSeconds(), setup.joinRate().steady());
         out.printf(" joins_per_s=%.1f writes_per_s=%.0f", timed.joinsPerSecond(), timed.writesPerSecond());
         out.printf(
                 " bulk_p99_ms=%.1f cut_age_p99_ms=%.0f",

@@ -1,5 +1,6 @@
 package io.cutline.harness.report;
 
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.workload.Profile;
 import java.io.Serializable;
 
@@ -14,8 +15,8 @@ public record Setup(
         int nodes,
         boolean cache,
         boolean inline,
-        double joinRate,
-        double writeRate,
+        Rate joinRate,
+        Rate writeRate,
         int seconds,
         double loadSeconds)
         implements Serializable {}

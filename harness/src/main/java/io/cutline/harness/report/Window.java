@@ -37,7 +37,8 @@ public record Window(
         double acknowledgedShare,
         long unknownWrites,
         double writeStallMillis,
-        Spread lateness) {
+        Spread lateness,
+        Shedding shedding) {
 
     /** The whole timed part. */
     public static Window of(Recording run) {
@@ -80,7 +81,8 @@ public record Window(
                 offered.isEmpty() ? Double.NaN : Math.max(longestWait(bulks), longestGap(run.bulks(), span)) / 1e6,
                 Spread.of(Stream.<Sample>concat(joins.stream(), bulks.stream())
                         .map(Sample::timing)
-                        .mapToDouble(timing -> (timing.sent() - timing.planned()) / 1e6)));
+                        .mapToDouble(timing -> (timing.sent() - timing.planned()) / 1e6)),
+                Shedding.of(joins, bulks, (span.to - span.from) / 1e9));
     }
 
     private static Map<QueryKind, Spread> byQuery(List<Sample.Join> joins) {

@@ -2,6 +2,7 @@ package io.cutline.harness.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Sample;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.QueryKind;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class WindowTest {
     private static final long MS = 1_000_000;
-    private static final Setup TEN_SECONDS = new Setup(Profile.SMALL, 1, 3, false, false, 10, 100, 10, 0);
+    private static final Setup TEN_SECONDS =
+            new Setup(Profile.SMALL, 1, 3, false, false, Rate.of(10), Rate.of(100), 10, 0);
 
     private final List<Sample.Join> joins = new ArrayList<>();
     private final List<Sample.Bulk> bulks = new ArrayList<>();
@@ -44,7 +46,7 @@ class WindowTest {
 
     @Test
     void onlyQueriesOnTheVictimWhileItIsDownAreCountedApart() {
-        outages.add(new Outage(Outage.Kind.KILL, 1, 2_000 * MS, 6_000 * MS));
+        outages.add(new Outage(Outage.Kind.KILL, 1, 2_000 * MS, 6_000 * MS, 6_000 * MS));
         join(timing(1, 1_990, 2_010), "broken");
         join(timing(1, 1_000, 1_010), null);
         join(timing(1, 7_000, 7_010), "refused after the return");
@@ -61,6 +63,21 @@ class WindowTest {
         bulks.add(new Sample.Bulk(timing(0, 5_000, 5_010), "no leader", 200, 120, 80));
         assertThat(window().writeStallMillis()).isEqualTo(4_000);
         assertThat(window().acknowledgedShare()).isEqualTo(0.9);
+    }
+
+    @Test
+    void beyondCapacityAnswersRefusalsAndOtherFailuresAreCountedApart() {
+        join(timing(0, 1_000, 1_040), null);
+        join(timing(0, 1_000, 3_000), "53000 the query waited for too long");
+        join(timing(0, 1_000, 1_001), "08006 broken");
+        bulks.add(new Sample.Bulk(timing(0, 1_000, 2_000), "HTTP 429", 100, 70, 10));
+        bulks.add(new Sample.Bulk(timing(0, 1_000, 3_001), null, 100, 100, 0));
+        Shedding shed = window().shedding();
+        assertThat(shed.answered()).isEqualTo(new Spread(1, 40, 40, 40, 40));
+        assertThat(shed.refused().max()).isEqualTo(2_000);
+        assertThat(shed.otherFailures()).isEqualTo(1);
+        assertThat(shed.promptWritesPerSecond()).isEqualTo(7);
+        assertThat(shed.refusedWritesPerSecond()).isEqualTo(2);
     }
 
     private Window window() {
