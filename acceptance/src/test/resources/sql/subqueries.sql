@@ -136,3 +136,13 @@ SELECT id, (SELECT bool_or(t.id >= 0 OR t.id IN (SELECT 10 / qty FROM sales)) FR
 error SELECT id, coalesce(nullif(id, 1), (SELECT max(10 / qty) FROM sales)) FROM parts
 error SELECT id, CASE WHEN id = 1 THEN id IN (SELECT 10 / qty FROM sales) END FROM parts
 error SELECT id, coalesce(nullif(qty, 0), (SELECT 10 / t.qty FROM sales t WHERE t.id = s.id)) FROM sales s
+
+-- Without FROM, the outer row has no columns
+SELECT 1 WHERE 1 IN (SELECT 1)
+SELECT 1 WHERE 2 IN (SELECT 1)
+SELECT 1 WHERE 2 NOT IN (SELECT 1)
+SELECT 1 WHERE 2 NOT IN (SELECT NULL::int)
+SELECT 1 WHERE 3 IN (SELECT qty FROM sales) AND 'm0' IN (SELECT code FROM makers)
+SELECT 1 WHERE 3 > ALL (SELECT id FROM parts WHERE id < 3) AND EXISTS (SELECT 1 FROM sales)
+SELECT 1 IN (SELECT 1), (1, 2) IN (SELECT 1, 2)
+SELECT id FROM parts p WHERE EXISTS (SELECT 1 WHERE p.id IN (SELECT qty FROM sales))
