@@ -16,10 +16,13 @@
     <module>shard</module>
     <module>cluster</module>
     <module>cut</module>
-    <module>join</module>
+    <module>plan</module>
+    <module>exec</module>
+    <module>view</module>
     <module>sql</module>
     <module>server</module>
     <module>planted</module>
+    <module>tools</module>
     <module>harness</module>
     <module>acceptance</module>
   </modules>
@@ -82,7 +85,17 @@
       </dependency>
       <dependency>
         <groupId>io.cutline</groupId>
-        <artifactId>cutline-join</artifactId>
+        <artifactId>cutline-plan</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-exec</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-view</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -98,6 +111,11 @@
       <dependency>
         <groupId>io.cutline</groupId>
         <artifactId>cutline-planted</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.cutline</groupId>
+        <artifactId>cutline-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

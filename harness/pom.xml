@@ -9,24 +9,12 @@
   </parent>
 
   <artifactId>cutline-harness</artifactId>
-  <description>The demo, the benchmark and the fault check. A client only: it depends on no other module.</description>
+  <description>The demo, the benchmark and the fault check. A client only: it depends on no part of a node.</description>
 
   <dependencies>
     <dependency>
-      <groupId>com.fasterxml.jackson.core</groupId>
-      <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-csv</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.postgresql</groupId>
-      <artifactId>postgresql</artifactId>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>org.duckdb</groupId>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.cutline</groupId>
-      <artifactId>cutline-join</artifactId>
+      <artifactId>cutline-exec</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.guava</groupId>

@@ -1,4 +1,4 @@
-// Draws the lines of EXPLAIN, which io.cutline.join.Explanation writes, as boxes that rows and keys flow down through.
+// Draws the lines of EXPLAIN, which io.cutline.exec.coordinator.Explanation writes, as boxes that rows and keys flow down through.
 // A box is { kind, title, details, inputs, output }, where `output` holds the labels of the edge that leaves it.
 import { counted, html } from './dom.js';
 

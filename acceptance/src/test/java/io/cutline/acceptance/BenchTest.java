@@ -3,9 +3,9 @@ package io.cutline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
 import io.cutline.harness.local.Processes;
 import io.cutline.harness.workload.QueryKind;
+import io.cutline.tools.client.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

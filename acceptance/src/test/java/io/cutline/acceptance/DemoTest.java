@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.Processes;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

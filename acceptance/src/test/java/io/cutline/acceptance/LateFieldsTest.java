@@ -2,9 +2,9 @@ package io.cutline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -7,10 +7,10 @@ import io.cutline.cut.LatestDoesNotWait;
 import io.cutline.cut.NewestReaders;
 import io.cutline.cut.RareCuts;
 import io.cutline.cut.ShareHeldCut;
-import io.cutline.join.dispatch.NoFailover;
-import io.cutline.join.reuse.ReuseUnpatched;
-import io.cutline.join.worker.RewindTooFar;
+import io.cutline.exec.exchange.NoFailover;
+import io.cutline.exec.task.RewindTooFar;
 import io.cutline.server.rest.WriteAsksEveryGroup;
+import io.cutline.view.ReuseUnpatched;
 import java.nio.file.Path;
 import java.util.Locale;
 

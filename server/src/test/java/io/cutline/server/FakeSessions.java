@@ -8,7 +8,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.Zone;
-import io.cutline.join.Execution;
+import io.cutline.exec.Execution;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;

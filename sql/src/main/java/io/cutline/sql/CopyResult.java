@@ -2,7 +2,7 @@ package io.cutline.sql;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
-import io.cutline.join.Execution;
+import io.cutline.exec.Execution;
 import java.util.List;
 import java.util.Optional;
 

@@ -5,10 +5,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.load.Threads;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,9 +3,9 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.RestClient.Response;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.RestClient.Response;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

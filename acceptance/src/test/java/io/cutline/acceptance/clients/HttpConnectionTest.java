@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

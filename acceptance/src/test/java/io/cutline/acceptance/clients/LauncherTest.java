@@ -3,8 +3,8 @@ package io.cutline.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

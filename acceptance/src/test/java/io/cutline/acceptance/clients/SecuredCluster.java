@@ -1,8 +1,8 @@
 package io.cutline.acceptance.clients;
 
-import io.cutline.harness.client.Login;
-import io.cutline.harness.client.RestClient.Response;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Login;
+import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

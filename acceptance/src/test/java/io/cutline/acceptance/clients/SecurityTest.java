@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cutline.harness.client.Login;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.RestClient.Response;
+import io.cutline.tools.client.Login;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -1,7 +1,7 @@
 package io.cutline.acceptance.sql;
 
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.cutline.acceptance.sql;
 
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -6,10 +6,10 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.harness.client.RestClient;
 import io.cutline.harness.local.Links;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.local.Rig;
+import io.cutline.tools.client.RestClient;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -3,7 +3,7 @@ package io.cutline.acceptance.upkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cutline.harness.client.RestClient;
+import io.cutline.tools.client.RestClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;

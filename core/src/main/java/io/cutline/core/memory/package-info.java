@@ -1,2 +1,2 @@
-/** How code that allocates for a query tells that query's budget beforehand. */
+/** Accounts for the memory that a node holds. */
 package io.cutline.core.memory;

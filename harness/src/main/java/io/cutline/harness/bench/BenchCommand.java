@@ -1,6 +1,5 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.load.IdleCursors;
 import io.cutline.harness.load.Loader;
@@ -9,6 +8,7 @@ import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Setup;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
+import io.cutline.tools.client.Router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -1,12 +1,10 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.WriteLog;
 import io.cutline.harness.load.QueryLoad;
 import io.cutline.harness.load.Sample;
 import io.cutline.harness.load.Schedule;
-import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
 import io.cutline.harness.report.Outage;
 import io.cutline.harness.report.Recording;
@@ -15,6 +13,8 @@ import io.cutline.harness.report.Usage;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.QueryMix;
 import io.cutline.harness.workload.WriteMix;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

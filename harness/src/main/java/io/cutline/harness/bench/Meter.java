@@ -1,9 +1,9 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Node;
 import io.cutline.harness.load.Schedule;
-import io.cutline.harness.local.Folders;
 import io.cutline.harness.report.Usage;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.util.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

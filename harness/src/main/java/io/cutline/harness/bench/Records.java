@@ -1,10 +1,10 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Json;
-import io.cutline.harness.local.Folders;
 import io.cutline.harness.report.Recording;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.util.Folders;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

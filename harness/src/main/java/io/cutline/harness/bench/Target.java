@@ -1,8 +1,8 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Node;
 import io.cutline.harness.local.Links;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.tools.client.Node;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.cutline.harness.bench;
 
-import io.cutline.harness.client.Addresses;
-import io.cutline.harness.local.Folders;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.local.Rig;
 import io.cutline.harness.workload.Profile;
+import io.cutline.tools.client.Addresses;
+import io.cutline.tools.util.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -1,21 +1,21 @@
 package io.cutline.harness.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
 import io.cutline.harness.load.Loader;
-import io.cutline.harness.load.ProgressBar;
 import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Schedule;
-import io.cutline.harness.load.Threads;
 import io.cutline.harness.load.WriteLoad;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.WriteMix;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.ProgressBar;
+import io.cutline.tools.util.Threads;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;

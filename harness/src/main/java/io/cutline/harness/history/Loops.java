@@ -1,12 +1,12 @@
 package io.cutline.harness.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
 import io.cutline.harness.history.Versions.Buyer;
 import io.cutline.harness.history.Versions.Order;
 import io.cutline.harness.history.Versions.Supplier;
 import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.Table;
+import io.cutline.tools.client.Json;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;

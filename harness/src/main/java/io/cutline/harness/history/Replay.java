@@ -1,11 +1,11 @@
 package io.cutline.harness.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
-import io.cutline.harness.local.Folders;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.Table;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.util.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

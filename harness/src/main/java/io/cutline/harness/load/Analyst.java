@@ -1,11 +1,11 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.client.Cut;
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.history.Digest;
 import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.QueryKind;
+import io.cutline.tools.client.Cut;
+import io.cutline.tools.client.Router;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;

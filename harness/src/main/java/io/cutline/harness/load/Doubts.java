@@ -1,11 +1,12 @@
 package io.cutline.harness.load;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
 import io.cutline.harness.workload.Write;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Queue;

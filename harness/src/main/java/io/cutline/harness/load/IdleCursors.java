@@ -1,7 +1,7 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.client.Node;
 import io.cutline.harness.workload.QueryKind;
+import io.cutline.tools.client.Node;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -1,5 +1,6 @@
 package io.cutline.harness.load;
 
+import io.cutline.tools.util.Threads;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;

@@ -1,13 +1,15 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.Router;
-import io.cutline.harness.load.BulkClient.Outcome;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
+import io.cutline.tools.client.BulkClient;
+import io.cutline.tools.client.BulkClient.Outcome;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,7 +126,8 @@ public final class Loader {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         List<Write> pending = writes;
         while (true) {
-            List<Outcome> outcomes = bulks.send(pending).outcomes();
+            List<Outcome> outcomes =
+                    bulks.send(Write.ndjson(pending), pending.size()).outcomes();
             List<Write> unsaved = new ArrayList<>();
             for (int i = 0; i < outcomes.size(); i++) {
                 Outcome outcome = outcomes.get(i);

@@ -1,10 +1,11 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.Answer;
 import io.cutline.harness.workload.Query;
 import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.QueryMix;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collections;

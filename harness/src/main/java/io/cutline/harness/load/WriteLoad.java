@@ -1,10 +1,11 @@
 package io.cutline.harness.load;
 
-import io.cutline.harness.client.Router;
 import io.cutline.harness.history.History;
-import io.cutline.harness.load.BulkClient.Outcome;
 import io.cutline.harness.workload.Write;
 import io.cutline.harness.workload.WriteMix;
+import io.cutline.tools.client.BulkClient;
+import io.cutline.tools.client.BulkClient.Outcome;
+import io.cutline.tools.client.Router;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -51,7 +52,7 @@ public final class WriteLoad implements AutoCloseable {
     private Sample.Bulk send(int size, long planned, Schedule schedule) {
         List<Write> writes = mix.draw(size);
         long sent = schedule.now();
-        BulkClient.Reply reply = bulks.send(writes);
+        BulkClient.Reply reply = bulks.send(Write.ndjson(writes), writes.size());
         var timing = new Sample.Timing(reply.node(), planned, sent, schedule.now());
         int refused = 0;
         int unknown = 0;

@@ -1,7 +1,8 @@
 package io.cutline.harness.local;
 
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.util.Folders;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;

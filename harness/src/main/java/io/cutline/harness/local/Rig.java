@@ -1,6 +1,6 @@
 package io.cutline.harness.local;
 
-import io.cutline.harness.client.Node;
+import io.cutline.tools.client.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

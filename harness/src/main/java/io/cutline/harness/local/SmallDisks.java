@@ -1,5 +1,6 @@
 package io.cutline.harness.local;
 
+import io.cutline.tools.util.Folders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
 package io.cutline.harness.report;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.cutline.harness.client.Json;
 import io.cutline.harness.history.Verdict;
 import io.cutline.harness.load.Rate;
 import io.cutline.harness.load.Sample;
+import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package io.cutline.harness.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.harness.client.Json;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Query;
@@ -12,6 +11,7 @@ import io.cutline.harness.workload.Share;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
 import io.cutline.harness.workload.WriteMix;
+import io.cutline.tools.client.Json;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.SplittableRandom;

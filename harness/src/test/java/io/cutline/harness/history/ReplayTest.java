@@ -3,7 +3,6 @@ package io.cutline.harness.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.harness.client.Json;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Query;
@@ -11,6 +10,7 @@ import io.cutline.harness.workload.QueryKind;
 import io.cutline.harness.workload.QueryMix;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
+import io.cutline.tools.client.Json;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;

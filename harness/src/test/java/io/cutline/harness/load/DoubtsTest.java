@@ -3,13 +3,13 @@ package io.cutline.harness.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
-import io.cutline.harness.client.Router;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.Table;
 import io.cutline.harness.workload.Write;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
+import io.cutline.tools.client.Router;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
+import io.cutline.tools.client.Json;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.cutline.server.drill;
 
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.join.JoinService;
-import io.cutline.join.JoinSettings;
+import io.cutline.exec.coordinator.JoinService;
+import io.cutline.exec.coordinator.JoinSettings;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;

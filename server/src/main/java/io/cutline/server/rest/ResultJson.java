@@ -10,7 +10,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
-import io.cutline.join.Execution;
+import io.cutline.exec.Execution;
 import io.cutline.sql.Result;
 import java.io.IOException;
 import java.math.BigDecimal;

@@ -3,7 +3,7 @@ package io.cutline.sql.bind;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
-import io.cutline.sql.algebra.Node;
+import io.cutline.plan.algebra.Node;
 import java.util.List;
 
 /**

@@ -5,7 +5,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
-import io.cutline.sql.algebra.Lists;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Term;
 import java.util.BitSet;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
-import io.cutline.sql.algebra.Lists;
-import io.cutline.sql.algebra.Terms;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.parse.SqlException;
 import java.util.BitSet;
 import java.util.LinkedHashMap;

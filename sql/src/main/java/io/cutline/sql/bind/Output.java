@@ -1,7 +1,7 @@
 package io.cutline.sql.bind;
 
 import io.cutline.core.expr.Expr;
-import io.cutline.sql.algebra.Node;
+import io.cutline.plan.algebra.Node;
 import java.util.List;
 
 /**

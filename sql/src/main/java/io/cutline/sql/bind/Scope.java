@@ -3,7 +3,7 @@ package io.cutline.sql.bind;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
-import io.cutline.sql.algebra.Lists;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;

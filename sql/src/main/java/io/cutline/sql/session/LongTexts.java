@@ -1,7 +1,7 @@
 package io.cutline.sql.session;
 
-import io.cutline.join.Engine;
-import io.cutline.join.operator.Memory;
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.Engine;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Token;
 import java.util.HashMap;

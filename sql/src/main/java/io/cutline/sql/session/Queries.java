@@ -6,7 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
-import io.cutline.join.Engine;
+import io.cutline.exec.Engine;
 import io.cutline.sql.Result;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.session.Compiler.Planned;

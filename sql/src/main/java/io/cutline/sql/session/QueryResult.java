@@ -4,7 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
-import io.cutline.join.Execution;
+import io.cutline.exec.Execution;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.cutline.core.expr.typing.Typing;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.wire.Tags;
-import io.cutline.sql.algebra.Lists;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cuts;
-import io.cutline.join.Engine;
+import io.cutline.exec.Engine;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.catalog.BaseTables;

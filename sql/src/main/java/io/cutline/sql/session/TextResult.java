@@ -4,10 +4,10 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
-import io.cutline.join.Execution;
+import io.cutline.exec.Execution;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
-import io.cutline.sql.algebra.Lists;
 import java.util.List;
 import java.util.Optional;
 

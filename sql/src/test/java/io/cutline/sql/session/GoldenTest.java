@@ -3,7 +3,7 @@ package io.cutline.sql.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.expr.value.Zone;
-import io.cutline.sql.algebra.Lists;
+import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.SqlException;

@@ -1,8 +1,8 @@
 package io.cutline.harness.check.faults;
 
-import io.cutline.harness.client.Json;
-import io.cutline.harness.client.Node;
-import io.cutline.harness.client.RestClient;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

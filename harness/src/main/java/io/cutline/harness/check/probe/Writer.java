@@ -8,7 +8,7 @@ import io.cutline.harness.check.seen.Key;
 import io.cutline.harness.check.seen.Notebook;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.check.seen.Version;
-import io.cutline.harness.client.RestClient;
+import io.cutline.tools.client.RestClient;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.time.Duration;

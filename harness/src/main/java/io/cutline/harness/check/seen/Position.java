@@ -1,7 +1,7 @@
 package io.cutline.harness.check.seen;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.cutline.harness.client.Json;
+import io.cutline.tools.client.Json;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -1,0 +1,50 @@
+package io.cutline.exec;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.Tag;
+import io.cutline.cut.Cut;
+import io.cutline.plan.logical.Plan;
+import java.util.List;
+import java.util.Map;
+
+/** Runs plans. Its calls block. */
+public interface Engine {
+    /**
+     * One run of a plan.
+     *
+     * @param params values for the plan's {@code Expr.Param}s
+     * @param indices those that the plan scans, by name. The caller holds a lease on the cut, which covers them
+     * @param cache whether work of earlier queries may be reused
+     */
+    record Query(
+            Plan plan,
+            List<Expr.Literal> params,
+            Map<String, IndexInfo> indices,
+            Cut cut,
+            boolean cache,
+            KeyTravel keyTravel) {}
+
+    /** How a join's keys go to the other side's shards. The answer is the same either way. */
+    enum KeyTravel {
+        /** Whichever should cost less. */
+        @Tag(0)
+        AUTO,
+        /** As lists of terms, in batches under the index's cap. */
+        @Tag(1)
+        EXACT,
+        /** As a Bloom filter, whose false positives the join removes. */
+        @Tag(2)
+        FILTER
+    }
+
+    /** Returns at once. The work begins with the first {@link Execution#next}. */
+    Execution start(Query query);
+
+    /** The lines of EXPLAIN: which side would drive each join now, and how its keys would travel. */
+    List<String> explain(Query query);
+
+    /** An account with one query's limit on this node, for what a statement holds outside the engine. The caller closes it. */
+    Memory newAccount();
+}

@@ -1,0 +1,86 @@
+package io.cutline.exec;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** A running query. One thread pulls its rows; it runs only a bounded way ahead of that thread. */
+public interface Execution extends AutoCloseable {
+    /** The next rows, or empty at the end. Throws if the whole answer cannot be given. */
+    Optional<Batch> next();
+
+    /** From any thread: makes {@link #next} throw this, promptly. */
+    void cancel(CutlineException reason);
+
+    /** The work so far. */
+    Stats stats();
+
+    record Stats(
+            long keysPushed,
+            Map<String, Long> docsVisited,
+            long bytesShipped,
+            long bytesSpilled,
+            long retries,
+            long hedges,
+            Reuse reuse) {
+        public static final Stats NONE = new Stats(0, Map.of(), 0, 0, 0, 0);
+
+        public Stats(
+                long keysPushed,
+                Map<String, Long> docsVisited,
+                long bytesShipped,
+                long bytesSpilled,
+                long retries,
+                long hedges) {
+            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, Reuse.NONE);
+        }
+
+        public Stats with(Reuse other) {
+            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, other);
+        }
+
+        public Stats plus(Stats other) {
+            Map<String, Long> docs = new TreeMap<>(docsVisited);
+            other.docsVisited.forEach((index, count) -> docs.merge(index, count, Long::sum));
+            return new Stats(
+                    keysPushed + other.keysPushed,
+                    docs,
+                    bytesShipped + other.bytesShipped,
+                    bytesSpilled + other.bytesSpilled,
+                    retries + other.retries,
+                    hedges + other.hedges);
+        }
+    }
+
+    /** What a query had to do with the answers that are kept for repeats. */
+    enum Reuse {
+        @Tag(0)
+        NONE,
+        /** It ran in full, and what it found is now kept. */
+        @Tag(1)
+        BUILT,
+        /** A kept answer was brought up to its cut. */
+        @Tag(2)
+        PATCHED,
+        /** Its indices have had no write since the cut of a kept answer. */
+        @Tag(3)
+        UNCHANGED;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** The lines of EXPLAIN ANALYZE, once the rows have ended. */
+    List<String> analysis();
+
+    /** Frees what the query holds, on every node. */
+    @Override
+    void close();
+}

@@ -1,0 +1,164 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.exec.operator.JoinTable;
+import io.cutline.exec.operator.Table;
+import io.cutline.plan.physical.Step;
+import io.cutline.plan.physical.Step.Aggregate.Phase;
+import io.cutline.plan.physical.Strategy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Aggregates a join's input by key before the join, and merges the states after it. The join then handles a row for each
+ * key and not for each document. A state that meets three of the table's rows is merged three times, as its rows would have been.
+ */
+public final class EarlyAggregate {
+    /** Where workers can join, that is cheaper unless a row meets this many of the table's. */
+    private static final double MANY_MATCHES = 8;
+
+    private final Step.Probe probe;
+    private final Step.Aggregate aggregate;
+    private final int tableWidth;
+
+    /** The aggregate's input, over the join's columns. */
+    private final List<Expr> values;
+
+    private EarlyAggregate(Step.Probe probe, int tableWidth, List<Expr> values, Step.Aggregate aggregate) {
+        this.probe = probe;
+        this.tableWidth = tableWidth;
+        this.values = values;
+        this.aggregate = aggregate;
+    }
+
+    /** Steps that give the same rows as these: the same steps, unless aggregating early is possible and likely to pay. */
+    public static List<Step> rewrite(List<Step> steps, Strategy strategy, IntFunction<Table> tables) {
+        for (int at = 0; at + 1 < steps.size(); at++) {
+            int last = steps.get(at + 1) instanceof Step.Project && at + 2 < steps.size() ? at + 2 : at + 1;
+            if (steps.get(at) instanceof Step.Probe probe && steps.get(last) instanceof Step.Aggregate aggregate) {
+                List<Expr> values =
+                        steps.get(at + 1) instanceof Step.Project project ? project.columns() : refs(aggregate.types());
+                var early = new EarlyAggregate(
+                        probe, strategy.tables().get(probe.table()).types().size(), values, aggregate);
+                if (early.isPossible() && early.pays(tables.apply(probe.table()))) {
+                    return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
+                            .flatMap(List::stream)
+                            .toList();
+                }
+            }
+        }
+        return steps;
+    }
+
+    private boolean pays(Table table) {
+        return probe.tracksTable() || !(table instanceof JoinTable held) || repeatsKeys(held);
+    }
+
+    /** Judges by the key of a row picked at random, so that hot keys count for much, as they do in a join. */
+    private static boolean repeatsKeys(JoinTable table) {
+        int rows = table.rows().rows();
+        return table.keyCount() < rows
+                && table.rowsOfEachKey()
+                                .mapToDouble(count -> (double) count * count)
+                                .sum()
+                        >= MANY_MATCHES * rows;
+    }
+
+    private boolean isPossible() {
+        return probe.pairs()
+                && !probe.keys().isEmpty()
+                && probe.residual().equals(Expr.TRUE)
+                && groups().allMatch(group ->
+                        group instanceof Ref || columnsOf(group).noneMatch(this::isInput))
+                && aggregate.calls().stream().allMatch(this::canGoFirst);
+    }
+
+    private boolean canGoFirst(AggregateCall call) {
+        return !call.distinct() && call.columns().stream().map(values::get).allMatch(this::canGoFirst);
+    }
+
+    /** It will meet rows that join nothing, and will not meet the NULLs that an outer join makes up. */
+    private boolean canGoFirst(Expr value) {
+        return columnsOf(value).allMatch(this::isInput)
+                && (probe.tracksTable() ? value instanceof Ref : !Exprs.canFail(value));
+    }
+
+    private List<Step> steps() {
+        List<Integer> keys = IntStream.concat(
+                        probe.keys().stream().mapToInt(key -> key + inputStart()),
+                        groups().flatMapToInt(EarlyAggregate::columnsOf).filter(this::isInput))
+                .distinct()
+                .boxed()
+                .toList();
+        List<Expr> inputs = new ArrayList<>();
+        keys.forEach(key -> inputs.add(new Ref(key - inputStart(), probe.types().get(key - inputStart()))));
+        List<AggregateCall> calls = aggregate.calls().stream()
+                .map(call -> call.moved(column -> {
+                    inputs.add(Exprs.remap(values.get(column), read -> read - inputStart()));
+                    return inputs.size() - 1;
+                }))
+                .toList();
+        var byKey = new Step.Aggregate(
+                Phase.PARTIAL,
+                inputs.stream().map(Expr::type).toList(),
+                IntStream.range(0, keys.size()).boxed().toList(),
+                calls);
+        List<Type> types = new ArrayList<>(byKey.types().subList(0, keys.size()));
+        List<Expr> states = new ArrayList<>();
+        calls.forEach(call -> addStates(call, byKey.types(), types, states));
+        List<Integer> joinKeys = probe.keys().stream()
+                .map(key -> keys.indexOf(key + inputStart()))
+                .toList();
+        int widened = probe.tableIsLeft() ? 0 : types.size() - probe.types().size();
+        Stream<Expr> groups = groups().map(group ->
+                Exprs.remap(group, column -> isInput(column) ? inputStart() + keys.indexOf(column) : column + widened));
+        return List.of(
+                new Step.Project(inputs),
+                byKey,
+                new Step.Probe(probe.table(), probe.tableIsLeft(), probe.kind(), types, joinKeys, Expr.TRUE),
+                new Step.Project(Stream.concat(groups, states.stream()).toList()),
+                aggregate.fromStates());
+    }
+
+    /** Adds a call's state to the types of the join's new input, and to the values that are taken from its output. */
+    private void addStates(AggregateCall call, List<Type> inputTypes, List<Type> types, List<Expr> states) {
+        for (Type type : Accumulator.of(call, inputTypes).stateTypes()) {
+            Expr state = new Ref(inputStart() + types.size(), type);
+            // A row of the table that an outer join keeps has no state, but count(*) counts it.
+            boolean countsRows = call.columns().isEmpty();
+            states.add(countsRows ? Exprs.call(Op.COALESCE, type, state, new Expr.Literal(type, 1L)) : state);
+            types.add(type);
+        }
+    }
+
+    private Stream<Expr> groups() {
+        return aggregate.groupBy().stream().map(values::get);
+    }
+
+    private int inputStart() {
+        return probe.tableIsLeft() ? tableWidth : 0;
+    }
+
+    private boolean isInput(int column) {
+        return column >= inputStart() && column < inputStart() + probe.types().size();
+    }
+
+    private static IntStream columnsOf(Expr value) {
+        return Exprs.columns(value).stream();
+    }
+
+    private static List<Expr> refs(List<Type> types) {
+        return IntStream.range(0, types.size())
+                .<Expr>mapToObj(i -> new Ref(i, types.get(i)))
+                .toList();
+    }
+}

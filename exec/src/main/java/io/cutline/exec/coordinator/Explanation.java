@@ -1,0 +1,210 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.ExprPrinter;
+import io.cutline.exec.Engine;
+import io.cutline.exec.task.Traffic;
+import io.cutline.plan.physical.Flow;
+import io.cutline.plan.physical.KeyCosts;
+import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.Shortlist;
+import io.cutline.plan.physical.Split;
+import io.cutline.plan.physical.Strategy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** The lines of EXPLAIN: a stage for each table, in an order in which they can run, and then the answer. */
+final class Explanation {
+    private final Strategy strategy;
+    private final Engine.Query query;
+    private final Optional<List<ScanReport>> reports;
+    private final List<List<String>> tableColumns = new ArrayList<>();
+    private final List<String> lines = new ArrayList<>();
+
+    /** @param reports of the scans that ran, for EXPLAIN ANALYZE */
+    Explanation(Strategy strategy, Engine.Query query, Optional<List<ScanReport>> reports) {
+        this.strategy = strategy;
+        this.query = query;
+        this.reports = reports;
+        for (Strategy.Table table : strategy.tables()) {
+            if (table.equals(Strategy.Table.UNUSED)) {
+                tableColumns.add(List.of());
+            } else {
+                lines.add("Stage " + (tableColumns.size() + 1) + ":");
+                tableColumns.add(flow(table.flow(), "  "));
+            }
+        }
+        lines.add("Answer:");
+        flow(strategy.answer(), "  ");
+    }
+
+    List<String> lines() {
+        return lines;
+    }
+
+    /** Gives the names of the flow's columns. */
+    private List<String> flow(Flow flow, String indent) {
+        Split split = new Split(List.of(), flow.steps());
+        List<String> columns = switch (flow.source()) {
+            case Flow.Scan scan -> {
+                split = reportOf(scan)
+                        .map(report -> report.split)
+                        .orElseGet(() -> Split.of(flow.steps(), _ -> true, _ -> false));
+                yield scan(scan, split, indent);
+            }
+            case Flow.Values values -> {
+                lines.add(indent + "Values (" + values.rows().rows() + " rows)");
+                yield IntStream.rangeClosed(1, values.rows().columns().size())
+                        .mapToObj(i -> "column" + i)
+                        .toList();
+            }
+            case Flow.Replay replay -> {
+                lines.add(indent + "Rows of stage " + (replay.table() + 1));
+                yield tableColumns.get(replay.table());
+            }
+            case Shortlist shortlist -> shortlist(shortlist, indent);
+            case Flow.Union union -> {
+                lines.add(indent + "Union of:");
+                List<List<String>> inputs = new ArrayList<>();
+                union.inputs().forEach(input -> inputs.add(flow(input, indent + "    ")));
+                yield inputs.getFirst();
+            }
+        };
+        StepText text = new StepText(strategy, tableColumns::get, columns);
+        split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
+        split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
+        return text.columns();
+    }
+
+    private List<String> shortlist(Shortlist shortlist, String indent) {
+        List<String> tries = shortlist.tries().stream()
+                .map(next -> format("%,d rows%s", next.rows(), next.sifted() ? " that pass a filter" : ""))
+                .toList();
+        lines.add(format(
+                "%sShortlist: the best of stage %d, trying %s",
+                indent, shortlist.table() + 1, String.join(", then ", tries)));
+        for (Shortlist.Sketch sketch : shortlist.sketches()) {
+            lines.add(format("%s  Filter of about %,d keys:", indent, sketch.expectedKeys()));
+            flow(sketch.hashes(), indent + "    ");
+        }
+        lines.add(indent + "  Each try:");
+        flow(shortlist.joined(), indent + "    ");
+        lines.add(indent + "  If none gives enough rows:");
+        return flow(shortlist.whole(), indent + "    ");
+    }
+
+    private List<String> scan(Flow.Scan scan, Split split, String indent) {
+        IndexSettings settings = query.indices().get(scan.index()).settings();
+        List<String> names = scan.spec().columns().stream()
+                .map(column -> scan.index() + "." + column.name())
+                .toList();
+        String estimate = scan.estimate()
+                .map(guess ->
+                        format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
+                .orElse("");
+        lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
+        if (scan.extent().orElse(null) instanceof Flow.Shards(int from, int to)) {
+            lines.add(format("%s  Only shards %d to %d", indent, from, to - 1));
+        }
+        if (!scan.spec().filter().equals(Expr.TRUE)) {
+            lines.add(indent + "  Filter: " + ExprPrinter.print(scan.spec().filter(), names::get));
+        }
+        for (KeyFilter key : scan.keys()) {
+            int source =
+                    strategy.tables().get(key.table()).keys().get(key.key()).column();
+            lines.add(format(
+                    "%s  Keys: %s in %s of stage %d, %s",
+                    indent,
+                    names.get(key.column()),
+                    tableColumns.get(key.table()).get(source),
+                    key.table() + 1,
+                    reportOf(scan)
+                            .map(report -> travel(report.keys, key, settings.maxTermsCount()))
+                            .orElseGet(() -> expectedTravel(scan, split, key, settings.maxTermsCount()))));
+        }
+        if (reports.isPresent()) {
+            reportOf(scan)
+                    .ifPresentOrElse(
+                            report -> actual(report, indent),
+                            () -> lines.add(indent + "  Did not run, or only in shares"));
+        }
+        return scan.spec().output().stream().map(names::get).toList();
+    }
+
+    /** The choice itself waits until the keys are known, and a sample has shown how many rows they match. */
+    private String expectedTravel(Flow.Scan scan, Split split, KeyFilter key, int cap) {
+        double keys = strategy.tables().get(key.table()).expectedRows();
+        double rows = KeyCosts.rowsToBreakEven(scan, key, keys);
+        String exact = format("in exact batches of at most %,d", cap);
+        String filter = "in a filter, rechecked at the join";
+        String way = switch (query.keyTravel()) {
+            case EXACT -> exact;
+            case FILTER -> filter;
+            case AUTO -> {
+                if (rows <= 0) {
+                    yield exact;
+                }
+                yield split.joinedOnWorkers().contains(key.table())
+                        ? format("%s if over %,.0f rows match, and otherwise %s", exact, rows, filter)
+                        : filter;
+            }
+        };
+        return format("about %,.0f keys, sent once to each worker %s", keys, way);
+    }
+
+    private static String travel(SentKeys sent, KeyFilter key, int cap) {
+        SentKeys.Filter filter = sent.filters().get(key);
+        if (filter != null) {
+            return format(
+                    "keys=%,d in a filter of %,d bytes, rechecked at the join",
+                    filter.keys(), filter.bits().sizeInBytes());
+        }
+        Integer count = sent.lists().get(key);
+        return count == null
+                ? "not sent, but checked at the join"
+                : format("keys=%,d in exact batches=%,d", count, Math.ceilDiv(count, cap));
+    }
+
+    private void actual(ScanReport report, String indent) {
+        Traffic traffic = report.traffic();
+        lines.add(format(
+                "%s  Actual: time=%.1f ms, documents visited=%,d, rows returned=%,d, bytes sent=%,d, bytes received=%,d",
+                indent,
+                report.nanos() / 1e6,
+                traffic.docsVisited(),
+                report.rows(),
+                traffic.bytesSent(),
+                traffic.bytesReceived()));
+        Traffic.Slowest slowest = traffic.slowest();
+        lines.add(format(
+                "%s  Requests: %,d, retries=%,d, hedges=%,d, slowest=%.1f ms on %s (shard %d and %d more)",
+                indent,
+                traffic.requests(),
+                traffic.retries(),
+                traffic.hedges(),
+                slowest.nanos() / 1e6,
+                slowest.node(),
+                slowest.firstShard(),
+                slowest.shards() - 1));
+        if (traffic.relays() > 0) {
+            lines.add(format("%s  Relays: %,d", indent, traffic.relays()));
+        }
+    }
+
+    /** By identity, since a query may scan one index twice in the same way. */
+    @SuppressWarnings("ReferenceEquality")
+    private Optional<ScanReport> reportOf(Flow.Scan scan) {
+        return reports.orElse(List.of()).stream()
+                .filter(report -> report.scan == scan)
+                .findFirst();
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private static String format(String pattern, Object... values) {
+        return String.format(Locale.ROOT, pattern, values);
+    }
+}

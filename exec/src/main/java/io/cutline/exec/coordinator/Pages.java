@@ -1,0 +1,62 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.exchange.Dispatcher;
+import io.cutline.exec.exchange.FanOut;
+import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.exec.task.ScanRequest;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The pages of one scan, for the query's thread. That thread makes this node's first page itself, where it would otherwise wake
+ * a worker's thread and go to sleep. Later pages are made while the query works on the one before.
+ */
+final class Pages implements AutoCloseable {
+    private final Coordinator coordinator;
+    private final Control control;
+    private final FanOut fanOut;
+    /** The query's thread, while it is sending the first requests. */
+    private volatile Thread starting = Thread.currentThread();
+
+    private Runnable ownPart = () -> {};
+
+    /** @param memory is charged for the pages that have arrived and are not yet taken */
+    Pages(Coordinator coordinator, Control control, Dispatcher.Job job, Memory memory) {
+        this.coordinator = coordinator;
+        this.control = control;
+        fanOut = coordinator.dispatcher().open(job, this::askHere, memory);
+    }
+
+    /** Waits for the next {@code ScanReply.Rows}, or gives empty at the end. */
+    Optional<Packed> next() {
+        CompletableFuture<Optional<Packed>> page = fanOut.next();
+        starting = null;
+        Runnable work = ownPart;
+        ownPart = () -> {};
+        work.run();
+        return control.await(page);
+    }
+
+    FanOut fanOut() {
+        return fanOut;
+    }
+
+    private CompletableFuture<ScanReply> askHere(ScanRequest request) {
+        if (!Thread.currentThread().equals(starting)) {
+            return coordinator.worker().start(request, true);
+        }
+        starting = null;
+        CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+        ownPart = () -> coordinator.worker().answerHere(request, reply, control::isCancelled);
+        return reply;
+    }
+
+    @Override
+    public void close() {
+        fanOut.close();
+        coordinator.retries().increment((double) fanOut.traffic().retries());
+        coordinator.hedges().increment((double) fanOut.traffic().hedges());
+    }
+}

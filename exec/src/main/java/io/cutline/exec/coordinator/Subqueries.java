@@ -1,0 +1,89 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.exec.Engine;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.physical.Strategy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
+
+/**
+ * The uncorrelated scalar subqueries of one query. Each runs when planning first meets its value, which is then a constant
+ * like any other: shards filter by it, and samples show how selective it is. For the query's own thread.
+ */
+final class Subqueries {
+    private final Engine.Query query;
+    private final Scans scans;
+    private final Function<Strategy, Batch> runner;
+    private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
+    private final Map<Integer, Strategy> strategies = new ConcurrentSkipListMap<>();
+
+    Subqueries(Engine.Query query, Scans scans, Function<Strategy, Batch> runner) {
+        this.query = query;
+        this.scans = scans;
+        this.runner = runner;
+    }
+
+    /** The lines of EXPLAIN for a query's subqueries, none of which it runs. */
+    static List<String> forecast(Engine.Query query, Scans scans) {
+        List<String> lines = new ArrayList<>();
+        List<Plan> plans = plansOf(query);
+        for (int number = 0; number < plans.size(); number++) {
+            Strategy strategy = scans.plan(plans.get(number), unknown -> unknown);
+            addLines(lines, number, new Explanation(strategy, query, Optional.empty()));
+        }
+        return lines;
+    }
+
+    /** The strategy for the query itself. */
+    Strategy plan() {
+        return scans.plan(query.plan(), this::value);
+    }
+
+    private Expr value(Expr.Subresult wanted) {
+        if (!results.containsKey(wanted.subquery())) {
+            results.put(wanted.subquery(), run(wanted.subquery()));
+        }
+        return results.get(wanted.subquery()).apply(wanted);
+    }
+
+    private Function<Expr.Subresult, Expr> run(int number) {
+        Strategy strategy = scans.plan(plansOf(query).get(number), this::value);
+        strategies.put(number, strategy);
+        try {
+            Batch row = runner.apply(strategy);
+            return wanted ->
+                    new Expr.Literal(wanted.type(), row.column(wanted.column()).get(0));
+        } catch (CutlineException e) {
+            if (!e.code().isAboutValues()) {
+                throw e;
+            }
+            // The query fails only if some row needs the value.
+            return wanted -> Exprs.raising(e, wanted.type());
+        }
+    }
+
+    List<String> analysis() {
+        List<String> lines = new ArrayList<>();
+        strategies.forEach((number, strategy) ->
+                addLines(lines, number, new Explanation(strategy, query, Optional.of(scans.reports()))));
+        return lines;
+    }
+
+    private static void addLines(List<String> lines, int number, Explanation explanation) {
+        lines.add("Subquery " + (number + 1) + ", which runs first:");
+        explanation.lines().forEach(line -> lines.add("    " + line));
+    }
+
+    private static List<Plan> plansOf(Engine.Query query) {
+        return query.plan() instanceof Plan.With with ? with.subqueries() : List.of();
+    }
+}

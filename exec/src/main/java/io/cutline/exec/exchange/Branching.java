@@ -1,0 +1,26 @@
+package io.cutline.exec.exchange;
+
+/**
+ * When scans go through relays.
+ *
+ * @param treeAbove {@code cutline.tree_above}: a scan of more groups than this, on more nodes than this, does
+ * @param fanOut {@code cutline.fan_out}: then no node divides its groups into more parts than this
+ */
+public record Branching(int treeAbove, int fanOut) {
+    /** Two levels reach 576 groups. */
+    public static final Branching DEFAULT = new Branching(48, 24);
+
+    public static final Branching FLAT = new Branching(Integer.MAX_VALUE, DEFAULT.fanOut);
+
+    public Branching {
+        if (treeAbove < 1 || fanOut < 2) {
+            throw new IllegalArgumentException("cutline.tree_above must be at least 1, and cutline.fan_out at least 2");
+        }
+    }
+
+    public static Branching fromSystem() {
+        return new Branching(
+                Integer.getInteger("cutline.tree_above", DEFAULT.treeAbove),
+                Integer.getInteger("cutline.fan_out", DEFAULT.fanOut));
+    }
+}

@@ -1,0 +1,50 @@
+package io.cutline.exec.exchange;
+
+import io.cutline.cluster.state.GroupInfo;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * An index's groups in an order in which neighbours share nodes, so that few nodes cover any stretch of it. By number,
+ * neighbours share none.
+ *
+ * @param places of each group in that order
+ * @param nodes how many hold a copy
+ */
+record Chain(List<GroupInfo> groups, List<Integer> places, int nodes) {
+    static Chain of(List<GroupInfo> groups) {
+        Map<String, List<Integer>> groupsByNode = new HashMap<>();
+        for (int group = 0; group < groups.size(); group++) {
+            for (String node : groups.get(group).members()) {
+                groupsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(group);
+            }
+        }
+        Integer[] places = new Integer[groups.size()];
+        BitSet placed = new BitSet();
+        int group = 0;
+        for (int place = 0; place < places.length; place++) {
+            places[group] = place;
+            placed.set(group);
+            group = closest(groups.get(group), groupsByNode, placed);
+        }
+        return new Chain(groups, List.of(places), groupsByNode.size());
+    }
+
+    /** Of those not yet placed, the group that shares most nodes with this one, or else the first. */
+    private static int closest(GroupInfo last, Map<String, List<Integer>> groupsByNode, BitSet placed) {
+        Map<Integer, Integer> shared = new TreeMap<>();
+        last.members().stream()
+                .flatMap(node -> groupsByNode.get(node).stream())
+                .filter(group -> !placed.get(group))
+                .forEach(group -> shared.merge(group, 1, Integer::sum));
+        return shared.isEmpty()
+                ? placed.nextClearBit(0)
+                : Collections.max(shared.entrySet(), Map.Entry.comparingByValue())
+                        .getKey();
+    }
+}

@@ -1,0 +1,122 @@
+package io.cutline.exec.exchange;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.exec.task.Kept;
+import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.exec.task.ScanRequest;
+import io.cutline.plan.physical.Step;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * An inner node of a scan's tree. To the node above it is a worker that holds a whole range of groups: it takes cursors, and
+ * gives a page and the cursors that remain. It keeps no position, so any other relay can take its place.
+ */
+public final class Relay {
+    /**
+     * @param shape as in {@link Dispatcher.Job}
+     * @param merge likewise. It comes apart from the fragment, which a relay need not decode
+     */
+    public record Request(ScanRequest scan, String index, UUID uuid, int shape, List<Step> merge) {}
+
+    static final Rpc<Request, ScanReply> SCAN = Rpc.of("join.relay", Rpc.Lane.QUERY, Request.class, ScanReply.class);
+    static final Rpc<Request, ScanReply> BULK_SCAN =
+            Rpc.of("join.bulk_relay", Rpc.Lane.BULK, Request.class, ScanReply.class);
+    static final Rpc<UUID, Rpc.Empty> RELEASE =
+            Rpc.of("join.relay_release", Rpc.Lane.QUERY, UUID.class, Rpc.Empty.class);
+
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
+
+    private record Held(Packed fragment, Keepers keepers, Memory memory) implements Kept.Held {
+        @Override
+        public void drop() {
+            memory.close();
+            keepers.release();
+        }
+    }
+
+    private final Dispatcher dispatcher;
+    private final Dispatcher.LocalWorker local;
+    private final Executor merging;
+    private final long pageBytes;
+    private final Kept<Held> kept;
+
+    /** @param accounts gives each scan its memory budget */
+    public Relay(
+            Dispatcher dispatcher,
+            Dispatcher.LocalWorker local,
+            Executor merging,
+            Supplier<Memory> accounts,
+            long pageBytes) {
+        this.dispatcher = dispatcher;
+        this.local = local;
+        this.merging = merging;
+        this.pageBytes = pageBytes;
+        kept = new Kept<>(request -> hold(request, accounts.get()), dispatcher.scheduler::nanoTime);
+    }
+
+    public void serve() {
+        Transport transport = dispatcher.transport;
+        transport.serve(SCAN, (_, request) -> start(request));
+        transport.serve(BULK_SCAN, (_, request) -> start(request));
+        transport.serve(RELEASE, (_, scan) -> {
+            kept.release(scan);
+            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+        });
+        dispatcher.scheduler.repeat(SWEEP_PAUSE, kept::dropUnused);
+    }
+
+    public int fragmentsHeld() {
+        return kept.size();
+    }
+
+    private Held hold(ScanRequest request, Memory memory) {
+        Packed fragment = request.fragment().orElseThrow();
+        memory.add(fragment.size());
+        return new Held(fragment, new Keepers(dispatcher.transport, request.scan()), memory);
+    }
+
+    private CompletableFuture<ScanReply> start(Request request) {
+        try {
+            IndexInfo index = dispatcher
+                    .current(request.index, request.uuid)
+                    .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("the relay does not know index ", request.index));
+            return kept.enter(request.scan)
+                    .map(entry -> answer(request, index, entry))
+                    .orElseGet(() -> CompletableFuture.completedFuture(new ScanReply.Forgotten()));
+        } catch (CutlineException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<ScanReply> answer(Request request, IndexInfo index, Kept<Held>.Entry entry) {
+        Held held = entry.held();
+        ScanRequest scan = request.scan;
+        var job = new Dispatcher.Job(scan.scan(), index, scan.cursors(), held.fragment, request.shape, request.merge);
+        Memory memory = held.memory.part();
+        var requests = new Requests(dispatcher, job, local, held.keepers, Optional.of(scan));
+        FanOut fanOut = new FanOut(dispatcher, job, requests, memory);
+        var page = new RelayedPage(fanOut, dispatcher.scheduler, memory, pageBytes / scan.pageShare());
+        CompletableFuture<ScanReply> reply = page.make(request.merge, merging);
+        reply.whenComplete((answer, _) -> {
+            boolean moreToCome = answer != null && (!fanOut.unread().isEmpty() || held.fragment.isLarge());
+            // Closing adds the requests that it abandons to the keepers, which leaving may release.
+            fanOut.closeThen(() -> {
+                memory.close();
+                entry.leave(moreToCome);
+            });
+        });
+        return reply;
+    }
+}

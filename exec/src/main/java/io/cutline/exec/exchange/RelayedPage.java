@@ -1,0 +1,105 @@
+package io.cutline.exec.exchange;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.Codec;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.Gathering;
+import io.cutline.exec.operator.Sink;
+import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.plan.physical.Step;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** One page of a {@link Relay}: the pages from below, merged. It ends when they do, or are large, or have taken long. */
+final class RelayedPage {
+    /** Twice a worker's page, since ending waits for every page that is on its way. */
+    private static final long LONGEST_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final FanOut fanOut;
+    private final Scheduler clock;
+    private final Memory memory;
+    private final long pageBytes;
+    private final long startNanos;
+    private final Deque<Packed> pages = new ArrayDeque<>();
+    private final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+    private long bytes;
+
+    RelayedPage(FanOut fanOut, Scheduler clock, Memory memory, long pageBytes) {
+        this.fanOut = fanOut;
+        this.clock = clock;
+        this.memory = memory;
+        this.pageBytes = pageBytes;
+        startNanos = clock.nanoTime();
+    }
+
+    CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
+        gather(() -> {
+            long tookNanos = clock.nanoTime() - startNanos;
+            merging.execute(() -> orFail(() -> reply.complete(fanOut.asRelayed(merged(merge), tookNanos))));
+        });
+        return reply;
+    }
+
+    private void gather(Runnable then) {
+        fanOut.next()
+                .whenComplete((page, failure) -> orFail(() -> {
+                    if (failure != null) {
+                        throw CutlineException.of(failure);
+                    } else if (page.isEmpty()) {
+                        then.run();
+                    } else {
+                        add(page.get());
+                        gather(then);
+                    }
+                }));
+    }
+
+    private void add(Packed page) {
+        memory.add(page.size());
+        pages.add(page);
+        bytes += page.size();
+        if (bytes > pageBytes || clock.nanoTime() - startNanos > LONGEST_NANOS) {
+            fanOut.windDown();
+        }
+    }
+
+    private Packed merged(List<Step> merge) {
+        Gathering rows = new Gathering(memory);
+        Sink sink = new Context(memory, this::checkpoint, _ -> null, Optional.empty()).open(merge, rows);
+        boolean wanted = true;
+        while (wanted && !pages.isEmpty()) {
+            checkpoint();
+            Packed page = pages.remove();
+            for (Batch batch : page.unpack(ScanReply.Rows.class).batches()) {
+                wanted = wanted && sink.accept(batch);
+            }
+            memory.add(-page.size());
+        }
+        sink.finish();
+        return Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(rows.batches()));
+    }
+
+    private void checkpoint() {
+        if (reply.isDone()) {
+            throw ErrorCode.CANCELLED.error("the scan was abandoned");
+        }
+    }
+
+    private void orFail(Runnable task) {
+        try {
+            task.run();
+        } catch (RuntimeException | Error e) {
+            reply.completeExceptionally(CutlineException.of(e));
+        }
+    }
+}

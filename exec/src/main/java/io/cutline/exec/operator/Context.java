@@ -1,0 +1,92 @@
+package io.cutline.exec.operator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.core.memory.Reservation;
+import io.cutline.exec.spill.Run;
+import io.cutline.exec.spill.Spill;
+import io.cutline.plan.physical.Step;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+
+/**
+ * What operators need of the thread that runs them.
+ *
+ * @param checkpoint run every few thousand rows. It throws if the work is cancelled, and lets other queries take a turn
+ * @param tables the driving sides of joins, by number
+ * @param spill absent on a worker, which sends a page when it holds too much
+ */
+public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tables, Optional<Spill> spill) {
+    /** The same, with a {@link Memory#part} of this one's memory. */
+    public Context part() {
+        return new Context(memory.part(), checkpoint, tables, spill);
+    }
+
+    /** For work on wide values, which takes so long that each of its charges is a checkpoint too. */
+    public MemoryAccount account(Memory charged) {
+        return bytes -> {
+            if (bytes > 0) {
+                checkpoint.run();
+            }
+            charged.add(bytes);
+        };
+    }
+
+    MemoryAccount account() {
+        return account(memory);
+    }
+
+    /** Whether this much is too little to be worth spilling. */
+    boolean isTrifling(long bytes) {
+        return bytes <= spill.orElseThrow().leastBytes();
+    }
+
+    /** Starts the steps, each feeding the next, and gives the first. */
+    public Sink open(List<Step> steps, Sink last) {
+        Sink sink = last;
+        for (Step step : steps.reversed()) {
+            sink = switch (step) {
+                case Step.Filter filter -> new Filtering(filter, this, sink);
+                case Step.Project project -> new Projecting(project, this, sink);
+                case Step.Hash _ -> new Hashing(sink);
+                case Step.Probe probe ->
+                    switch (tables.apply(probe.table())) {
+                        case JoinTable table -> new Joining(probe, table, this, sink);
+                        case SpilledTable table -> new SpilledJoining(probe, table, this, sink);
+                    };
+                case Step.Aggregate aggregate -> new Aggregating(aggregate, this, sink);
+                case Step.Sort sort when sort.keys().isEmpty() -> new Limiting(new Step.Limit(0, sort.keep()), sink);
+                case Step.Sort sort -> new Sorting(sort, this, sink);
+                case Step.Limit limit -> new Limiting(limit, sink);
+                case Step.GroupLimit limit -> new GroupLimiting(limit, sink);
+            };
+        }
+        return sink;
+    }
+
+    /** Hands on rows in batches of the usual size, and says whether more are wanted. */
+    public boolean emit(Batch rows, Sink sink) {
+        int step = Batch.targetRows(rows.columns().size());
+        for (int from = 0; from < rows.rows(); from += step) {
+            checkpoint.run();
+            if (!sink.accept(rows.slice(from, Math.min(rows.rows(), from + step)))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    boolean emit(Run run, Sink sink) {
+        try (Reservation block = new Reservation(memory)) {
+            block.cover(2 * run.largestBlockBytes());
+            for (int i = 0; i < run.blocks(); i++) {
+                if (!emit(run.read(i), sink)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.cutline.exec.operator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.plan.physical.Step;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The groups of an aggregation that are in memory, and the running state of each. */
+final class Groups {
+    private final int keyWidth;
+    private final KeyIndex index;
+    private final List<Accumulator> accumulators = new ArrayList<>();
+
+    Groups(Step.Aggregate step) {
+        keyWidth = step.groupBy().size();
+        index = new KeyIndex(Batches.pick(step.types(), step.groupBy()), 0);
+        for (AggregateCall call : step.calls()) {
+            accumulators.add(call.distinct() ? overDistinctRows(step, call) : Accumulator.of(call, step.types()));
+        }
+        if (keyWidth == 0) {
+            index.add(new Batch(1, List.of()));
+        }
+    }
+
+    /** What makes a row new to a DISTINCT call. The filter is part of it: a row that fails the filter hides none. */
+    static List<Integer> distinctColumns(Step.Aggregate step, AggregateCall call) {
+        List<Integer> columns = new ArrayList<>(step.groupBy());
+        columns.addAll(call.args());
+        if (call.filter() >= 0) {
+            columns.add(call.filter());
+        }
+        return columns;
+    }
+
+    private static Accumulator overDistinctRows(Step.Aggregate step, AggregateCall call) {
+        List<Integer> columns = distinctColumns(step, call);
+        List<Integer> args = call.args().stream().map(columns::indexOf).toList();
+        return Accumulator.of(
+                new AggregateCall(call.kind(), call.type(), args, false, columns.indexOf(call.filter())),
+                Batches.pick(step.types(), columns));
+    }
+
+    int size() {
+        return index.size();
+    }
+
+    /** The group of each row, which is made if it is new. */
+    int[] of(Batch keys) {
+        return keyWidth == 0 ? new int[keys.rows()] : Repeats.numbers(keys, index::add);
+    }
+
+    /** As {@link #of}, for rows that begin with their keys. */
+    int[] ofLeadingKeys(Batch rows) {
+        return of(new Batch(rows.rows(), rows.columns().subList(0, keyWidth)));
+    }
+
+    /** A DISTINCT call takes rows of its {@link #distinctColumns}, each once. */
+    void add(int call, Batch rows, int[] groupOf) {
+        accumulators.get(call).add(rows, groupOf, size());
+    }
+
+    void merge(Batch states) {
+        int[] groupOf = ofLeadingKeys(states);
+        int column = keyWidth;
+        for (Accumulator accumulator : accumulators) {
+            int width = accumulator.stateTypes().size();
+            accumulator.merge(states.columns().subList(column, column + width), groupOf, size());
+            column += width;
+        }
+    }
+
+    /** Each group's keys, and the states that {@link #merge} takes. */
+    Batch states() {
+        List<Vector> columns = new ArrayList<>(index.rows().columns());
+        accumulators.forEach(accumulator -> columns.addAll(accumulator.state(size())));
+        return new Batch(size(), columns);
+    }
+
+    Batch results() {
+        List<Vector> columns = new ArrayList<>(index.rows().columns());
+        accumulators.forEach(accumulator -> columns.add(accumulator.result(size())));
+        return new Batch(size(), columns);
+    }
+
+    long sizeInBytes() {
+        long bytes = index.sizeInBytes();
+        for (Accumulator accumulator : accumulators) {
+            bytes += accumulator.sizeInBytes();
+        }
+        return bytes;
+    }
+}

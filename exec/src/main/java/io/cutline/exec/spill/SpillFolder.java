@@ -1,0 +1,57 @@
+package io.cutline.exec.spill;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Where one node's queries spill. Thread-safe. */
+public final class SpillFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(SpillFolder.class);
+
+    private final Path path;
+    private final AtomicLong bytes = new AtomicLong();
+
+    /** Deletes whatever an earlier process left at this path. */
+    public SpillFolder(Path path) {
+        this.path = path;
+        try {
+            IOUtils.rm(path);
+        } catch (IOException e) {
+            LOG.warn("Cannot empty {}", path, e);
+        }
+    }
+
+    public Spill forQuery(Spill.Limits limits) {
+        return new Spill(this, limits);
+    }
+
+    /** The size of all open files. */
+    public long bytes() {
+        return bytes.get();
+    }
+
+    void count(long change) {
+        bytes.addAndGet(change);
+    }
+
+    /** The operating system deletes the file when it is closed, or when this process dies. */
+    FileChannel newFile() throws IOException {
+        return FileChannel.open(
+                Files.createDirectories(path).resolve(UUID.randomUUID().toString()),
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    long freeBytes() {
+        return path.toFile().getUsableSpace();
+    }
+}

@@ -1,0 +1,68 @@
+package io.cutline.exec.task;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * A scan with one more condition, which is evaluated on the rows that the shards give. A page may be left empty, and is
+ * handed on so that its sink can still stop the scan.
+ */
+final class CheckingScanner implements Scanner {
+    private final Scanner shards;
+    private final Evaluator condition;
+    private final int width;
+
+    /** @param condition over the spec's columns */
+    CheckingScanner(ScanSpec spec, Expr condition, Function<ScanSpec, Scanner> scanners) {
+        List<Integer> output = new ArrayList<>(spec.output());
+        Exprs.columns(condition).stream()
+                .filter(column -> !spec.output().contains(column))
+                .forEach(output::add);
+        this.shards = scanners.apply(
+                new ScanSpec(spec.columns(), spec.filter(), spec.terms(), spec.sieves(), output, spec.since()));
+        this.condition = Evaluator.compile(Exprs.remap(condition, output::indexOf));
+        this.width = spec.output().size();
+    }
+
+    @Override
+    public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
+        return shards.scan(reader, afterSeqNo, (rows, throughSeqNo) -> sink.accept(passing(rows), throughSeqNo));
+    }
+
+    @Override
+    public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
+        return shards.scanAll(readers, first, new Rows() {
+            @Override
+            public boolean accept(Batch rows) {
+                return sink.accept(passing(rows));
+            }
+
+            @Override
+            public Object bound() {
+                return sink.bound();
+            }
+        });
+    }
+
+    /** Leaves the condition out, and so errs on the high side. */
+    @Override
+    public long estimate(List<ShardReader> readers) {
+        return shards.estimate(readers);
+    }
+
+    private Batch passing(Batch rows) {
+        int[] selected = new int[rows.rows()];
+        int count = condition.select(rows, selected);
+        return new Batch(rows.rows(), rows.columns().subList(0, width)).gather(selected, count);
+    }
+}

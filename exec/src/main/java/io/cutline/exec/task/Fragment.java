@@ -1,0 +1,101 @@
+package io.cutline.exec.task;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.wire.Tag;
+import io.cutline.core.wire.Tags;
+import io.cutline.exec.operator.JoinTable;
+import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.Step;
+import io.cutline.shard.ScanSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A scan of one index, and the steps that its rows pass through before they leave the worker.
+ *
+ * @param scan without term lists, which the worker makes from {@code keys}
+ * @param tables those that {@code keys} and {@code steps} name
+ */
+public record Fragment(
+        Goal goal,
+        Target target,
+        ScanSpec scan,
+        List<KeyFilter> keys,
+        Map<Integer, JoinTable> tables,
+        List<Step> steps) {
+
+    public enum Goal {
+        @Tag(0)
+        ROWS,
+        /** In place of rows, a {@link Sample} of the scan. */
+        @Tag(1)
+        SAMPLE
+    }
+
+    public record Target(UUID index, int epoch, int shards, int maxTerms) {
+        public Target(IndexInfo index) {
+            this(
+                    index.uuid(),
+                    index.epoch(),
+                    index.settings().shards(),
+                    index.settings().maxTermsCount());
+        }
+    }
+
+    /** Equal for fragments that differ only in their constants and have about as many keys, and so cost about the same. */
+    public int shape() {
+        int shape = Objects.hash(Tags.of(goal), target.index(), scan.columns(), scan.output(), keys);
+        for (JoinTable table : tables.values()) {
+            shape = 31 * shape + Integer.numberOfLeadingZeros(table.keyCount()) / 2;
+        }
+        for (Step step : steps) {
+            shape = 31 * shape + step.getClass().getAnnotation(Tag.class).value();
+        }
+        return shape;
+    }
+
+    /** Steps that turn any of its pages into one page that is as good, and may be much smaller. */
+    public List<Step> merge() {
+        return switch (steps.isEmpty() ? null : steps.getLast()) {
+            case Step.Aggregate aggregate -> List.of(aggregate.fromStates());
+            case Step.Sort _, Step.Limit _ -> List.of(steps.getLast());
+            case Step.GroupLimit limit -> List.of(steps.get(steps.size() - 2), limit);
+            case null, default -> List.of();
+        };
+    }
+
+    /** The scan column by which the last step sorts first, if it sorts and that column reaches it unchanged. */
+    Optional<SortKey> firstSortKey() {
+        if (steps.isEmpty()
+                || !(steps.getLast() instanceof Step.Sort sort)
+                || sort.keys().isEmpty()) {
+            return Optional.empty();
+        }
+        SortKey key = sort.keys().getFirst();
+        int column = key.column();
+        for (int i = steps.size() - 2; i >= 0 && column >= 0; i--) {
+            column = inputColumn(steps.get(i), column);
+        }
+        return column < 0
+                ? Optional.empty()
+                : Optional.of(new SortKey(scan.output().get(column), key.descending(), key.nullsFirst()));
+    }
+
+    /** The input column that an output column copies, or a negative number. */
+    private int inputColumn(Step step, int column) {
+        return switch (step) {
+            case Step.Filter _ -> column;
+            case Step.Project project -> project.columns().get(column) instanceof Expr.Ref ref ? ref.index() : -1;
+            case Step.Probe probe
+            when probe.tableIsLeft() ->
+                column - tables.get(probe.table()).rows().columns().size();
+            case Step.Probe probe -> column < probe.types().size() ? column : -1;
+            default -> -1;
+        };
+    }
+}

@@ -1,0 +1,107 @@
+package io.cutline.exec.task;
+
+import io.cutline.cluster.data.LocalShards;
+import io.cutline.plan.physical.Cursor;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** The readers of one request, and the shards for which this node has none. Once open, they can be shared. */
+final class Readers implements AutoCloseable {
+    private static final int WAITS_FOR_LAGGING_COPY = 4;
+    private static final Duration WAIT = Duration.ofMillis(1);
+
+    /** A shard that is open, and how far its scan has come. */
+    record Position(Cursor cursor, ShardReader reader, long documents) {
+        Position at(Cursor moved) {
+            return new Position(moved, reader, documents);
+        }
+    }
+
+    /** One shard that stands for its group. */
+    private record Witness(int number, Shard shard) {}
+
+    private final List<Position> opened = new ArrayList<>();
+    private final List<Cursor> unopened = new ArrayList<>();
+    private final List<ScanReply.Refusal> refusals = new ArrayList<>();
+    private final Map<Integer, Witness> witnesses = new HashMap<>();
+    private final AtomicInteger users = new AtomicInteger(1);
+    private int waits;
+
+    private Readers() {}
+
+    static Readers open(LocalShards shards, Fragment.Target target, List<Cursor> cursors) {
+        Readers readers = new Readers();
+        try {
+            for (Cursor cursor : cursors) {
+                shards.shard(target.index(), target.epoch(), cursor.shard())
+                        .ifPresentOrElse(
+                                shard -> readers.open(shard, cursor),
+                                () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_COPY));
+            }
+            return readers;
+        } catch (RuntimeException | Error e) {
+            readers.close();
+            throw e;
+        }
+    }
+
+    /** Whether the copies that these were opened on are still here, and trusted. A group's shards come and go together. */
+    boolean areStillServed(LocalShards shards, Fragment.Target target) {
+        return witnesses.values().stream()
+                .allMatch(witness -> shards.shard(target.index(), target.epoch(), witness.number())
+                        .equals(Optional.of(witness.shard())));
+    }
+
+    /** Adds a user, who must close them too. False if the last one has already. */
+    boolean tryShare() {
+        return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+    }
+
+    private void open(Shard shard, Cursor cursor) {
+        // A follower is usually behind by less than it would take to ask another node.
+        while (waits < WAITS_FOR_LAGGING_COPY && shard.maxSeqNo() < cursor.cutSeqNo()) {
+            waits++;
+            LockSupport.parkNanos(WAIT.toNanos());
+        }
+        switch (shard.openReader(cursor.cutSeqNo())) {
+            case Shard.Opened.Ready(var reader) -> {
+                opened.add(new Position(cursor, reader, shard.count()));
+                witnesses.computeIfAbsent(reader.group(), _ -> new Witness(cursor.shard(), shard));
+            }
+            case Shard.Opened.Behind _ -> refuse(cursor, ScanReply.Reason.BEHIND);
+            case Shard.Opened.Expired _ -> refuse(cursor, ScanReply.Reason.EXPIRED);
+        }
+    }
+
+    private void refuse(Cursor cursor, ScanReply.Reason reason) {
+        unopened.add(cursor);
+        refusals.add(new ScanReply.Refusal(cursor.shard(), reason));
+    }
+
+    List<Position> opened() {
+        return opened;
+    }
+
+    List<Cursor> unopened() {
+        return unopened;
+    }
+
+    List<ScanReply.Refusal> refusals() {
+        return refusals;
+    }
+
+    @Override
+    public void close() {
+        if (users.decrementAndGet() == 0) {
+            opened.forEach(position -> position.reader().close());
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.cutline.exec.task;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
+import io.cutline.plan.physical.Cursor;
+import java.util.List;
+
+/** A worker's answer. An error in the query, such as a division by zero, fails the call instead. */
+public sealed interface ScanReply {
+    /**
+     * Exactly the result for what lies between the request's cursors and {@code remaining}.
+     *
+     * @param rows a {@link Rows}
+     * @param remaining has no cursor for a shard that is finished, and an unchanged one for a shard that is refused. If
+     *     it is not empty, the worker keeps the fragment
+     * @param overflowed whether the result is too large to read out of order
+     */
+    @Tag(0)
+    record Page(Packed rows, List<Cursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
+            implements ScanReply {}
+
+    /** The request left out a fragment that the worker no longer has. */
+    @Tag(1)
+    record Forgotten() implements ScanReply {}
+
+    /**
+     * A relay's answer.
+     *
+     * @param givenUp whether it could get no copy to serve some of what remains
+     */
+    @Tag(2)
+    record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
+
+    record Rows(List<Batch> batches) {}
+
+    /** @param cpuNanos the part of {@code busyNanos} that the request's first thread spent on a core */
+    record Work(long docsVisited, long busyNanos, long cpuNanos) {}
+
+    record Refusal(int shard, Reason reason) {}
+
+    enum Reason {
+        @Tag(0)
+        BEHIND,
+        @Tag(1)
+        EXPIRED,
+        @Tag(2)
+        NO_TRUSTED_COPY
+    }
+}

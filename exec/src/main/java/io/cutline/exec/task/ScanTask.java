@@ -1,0 +1,173 @@
+package io.cutline.exec.task;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.Codec;
+import io.cutline.exec.operator.Context;
+import io.cutline.plan.physical.Cursor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Makes one page. It starts on one thread, and spreads over the node's cores only if it turns out to be long, or is
+ * known to be heavy. It ends after a page's worth of rows or about a second, so that little is lost with the node.
+ */
+final class ScanTask {
+    private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int SMALL_SLICES_PER_CORE = 8;
+
+    private final ScanRequest request;
+    private final OpenFragment fragment;
+    private final Cores cores;
+    private final long pageBytes;
+    private final Memory memory;
+    private final BooleanSupplier abandoned;
+    private final long startNanos;
+    private final boolean heavy;
+
+    private final Deque<Slice> waiting = new ArrayDeque<>();
+    private final List<Batch> rows = new ArrayList<>();
+    private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
+    private long workingSinceNanos;
+    private long rowBytes;
+    private long docsVisited;
+    private boolean begun;
+    private boolean overflowed;
+    private volatile Throwable failure;
+
+    ScanTask(ScanRequest request, OpenFragment fragment, Cores cores, long pageBytes, BooleanSupplier abandoned) {
+        this.request = request;
+        this.fragment = fragment;
+        this.cores = cores;
+        this.pageBytes = pageBytes;
+        this.abandoned = abandoned;
+        memory = fragment.memory().part();
+        startNanos = System.nanoTime();
+        heavy = request.ordered() || fragment.hasManyKeys();
+    }
+
+    /**
+     * @param stopwatch started by this thread when it began on the request
+     * @param staysHere whether the page is for this node, and need not be encoded
+     */
+    ScanReply.Page run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
+        try (memory) {
+            waiting.addAll(slices(readers.opened()));
+            if (heavy) {
+                workingSinceNanos = System.nanoTime();
+                callHelpers();
+            }
+            work(false);
+            // The readers must outlive every thread, so this waits after a failure too.
+            helpers.forEach(CompletableFuture::join);
+            if (failure != null) {
+                throw CutlineException.of(failure);
+            }
+            List<Cursor> remaining = new ArrayList<>(readers.unopened());
+            waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
+            var page = new ScanReply.Rows(rows);
+            // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
+            Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
+                    ? Packed.staying(page, rowBytes)
+                    : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
+            return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
+        }
+    }
+
+    private List<Slice> slices(List<Readers.Position> shards) {
+        if (heavy && fragment.goesRowByRow()) {
+            // The shares of a join arrive together. In one order they would all wait for whichever builds a column
+            // first.
+            List<Slice> slices = Slice.of(shards, SMALL_SLICES_PER_CORE * cores.count());
+            Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
+            return slices;
+        }
+        if (heavy || fragment.aggregatesMany()) {
+            return Slice.of(shards, cores.count());
+        }
+        if (!fragment.fragment().keys().isEmpty()) {
+            return Slice.of(shards, 1, fragment.mostDocumentsByKey());
+        }
+        return fragment.readsBestFirst() && !shards.isEmpty() ? List.of(new Slice(shards)) : Slice.of(shards, 1);
+    }
+
+    private void work(boolean helper) {
+        try (Cores.Turn turn = cores.new Turn(helper || heavy)) {
+            if (!helper && !heavy) {
+                workingSinceNanos = System.nanoTime();
+            }
+            for (Slice slice = take(); slice != null; slice = take()) {
+                Context context = new Context(
+                        memory.part(),
+                        () -> checkpoint(turn),
+                        fragment.fragment().tables()::get,
+                        Optional.empty());
+                checkpoint(turn);
+                Slice.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
+                add(outcome, context.memory().used());
+                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
+                    callHelpers();
+                }
+            }
+        } catch (RuntimeException | Error e) {
+            fail(e);
+        }
+    }
+
+    private void checkpoint(Cores.Turn turn) {
+        turn.renew();
+        boolean late = System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
+        if (late || failure != null || abandoned.getAsBoolean()) {
+            throw ErrorCode.CANCELLED.error("the scan was abandoned");
+        }
+    }
+
+    private synchronized void callHelpers() {
+        for (int i = Math.min(waiting.size(), cores.free()); i > 1; i--) {
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            boolean started = cores.tryRun(() -> {
+                work(true);
+                done.complete(null);
+            });
+            if (started) {
+                helpers.add(done);
+            }
+        }
+    }
+
+    /** The next slice, or null once it is time to reply. */
+    private synchronized Slice take() {
+        boolean enough = overflowed || rowBytes > pageBytes || System.nanoTime() - workingSinceNanos > PAGE_NANOS;
+        if (begun && enough) {
+            return null;
+        }
+        begun = true;
+        return waiting.poll();
+    }
+
+    private synchronized void add(Slice.Outcome outcome, long bytes) {
+        rows.addAll(outcome.rows());
+        rowBytes += bytes;
+        docsVisited += outcome.docsVisited();
+        overflowed |= outcome.overflowed();
+        waiting.addAll(Slice.of(outcome.rest(), 1));
+    }
+
+    private synchronized void fail(Throwable cause) {
+        if (failure == null) {
+            failure = cause;
+        }
+    }
+}

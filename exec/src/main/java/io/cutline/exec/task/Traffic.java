@@ -1,0 +1,53 @@
+package io.cutline.exec.task;
+
+/**
+ * What a scan has cost so far, on this node and its relays.
+ *
+ * @param relays how many of the pages that were used came from one, at any level
+ * @param slowest the request that took longest, of those whose pages were used
+ */
+public record Traffic(
+        long requests,
+        long relays,
+        long retries,
+        long hedges,
+        long bytesSent,
+        long bytesReceived,
+        long docsVisited,
+        Slowest slowest) {
+    public static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0, new Slowest("", 0, 0, 0));
+
+    public record Slowest(String node, int firstShard, int shards, long nanos) {}
+
+    public Traffic sent(long bytes) {
+        return new Traffic(
+                requests + 1, relays, retries, hedges, bytesSent + bytes, bytesReceived, docsVisited, slowest);
+    }
+
+    public Traffic retried() {
+        return new Traffic(requests, relays, retries + 1, hedges, bytesSent, bytesReceived, docsVisited, slowest);
+    }
+
+    public Traffic hedged() {
+        return new Traffic(requests, relays, retries, hedges + 1, bytesSent, bytesReceived, docsVisited, slowest);
+    }
+
+    /** Adds what a relay did for it. */
+    public Traffic plus(Traffic below) {
+        return new Traffic(
+                requests + below.requests,
+                relays + below.relays + 1,
+                retries + below.retries,
+                hedges + below.hedges,
+                bytesSent + below.bytesSent,
+                bytesReceived + below.bytesReceived,
+                docsVisited,
+                slowest);
+    }
+
+    public Traffic received(long bytes, long docs, Slowest request) {
+        Slowest slower = request.nanos() > slowest.nanos() ? request : slowest;
+        return new Traffic(
+                requests, relays, retries, hedges, bytesSent, bytesReceived + bytes, docsVisited + docs, slower);
+    }
+}

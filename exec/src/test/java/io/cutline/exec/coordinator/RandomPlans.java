@@ -1,0 +1,227 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.plan.logical.Plan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Makes rows and plans over indices of one mapping. Values come from small sets, so that keys repeat and collide. */
+public record RandomPlans(RandomGenerator random, List<String> indices) {
+    public static final Mapping MAPPING = new Mapping(List.of(
+            new Mapping.Field("k", FieldType.KEYWORD),
+            new Mapping.Field("i", FieldType.INTEGER),
+            new Mapping.Field("l", FieldType.LONG),
+            new Mapping.Field("d", FieldType.DOUBLE),
+            new Mapping.Field("b", FieldType.BOOLEAN)));
+
+    private static final List<Column> COLUMNS = Stream.concat(
+                    MAPPING.fields().stream().map(Mapping.Field::column), Stream.of(Column.ID))
+            .toList();
+    /** The first two have the same hash code, and the last two sort differently by char and by code point. */
+    private static final List<String> ODD_TEXT = List.of("Aa", "BB", "", "\uFFFD", "\uD83D\uDE00");
+
+    /** Each row's last value is its id. */
+    public List<List<Object>> rows(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(id -> COLUMNS.stream()
+                        .map(column -> column.equals(Column.ID)
+                                ? "" + id
+                                : random.nextInt(10) == 0 ? null : value(column.type()))
+                        .toList())
+                .toList();
+    }
+
+    private Object value(Type type) {
+        return switch (type) {
+            case TEXT -> random.nextInt(6) == 0 ? any(ODD_TEXT) : "" + random.nextInt(120);
+            case INTEGER -> random.nextLong(-5, 100);
+            // Some are equal to an integer in their low 32 bits only.
+            case BIGINT -> random.nextLong(-5, 100) + (random.nextInt(8) == 0 ? 1L << 32 : 0);
+            case DOUBLE -> random.nextInt(12) == 0 ? -0.0 : random.nextInt(-2, 12) / 2.0;
+            case BOOLEAN -> random.nextBoolean();
+            default -> throw new IllegalArgumentException(type.toString());
+        };
+    }
+
+    public Plan plan(int depth) {
+        if (depth == 0) {
+            return random.nextInt(15) == 0 ? values() : scan();
+        }
+        Plan input = plan(random.nextInt(3) == 0 ? random.nextInt(depth) : depth - 1);
+        return switch (random.nextInt(16)) {
+            case 0 -> new Plan.Filter(input, condition(input.types()));
+            case 1, 2 -> project(input);
+            case 3, 4, 5 -> aggregate(input);
+            case 6, 7 -> new Plan.Sort(input, totalOrder(input), count(3), count(12));
+            case 8 -> new Plan.GroupLimit(input, someColumns(input, 0, 2), totalOrder(input), count(2), count(3));
+            case 9 -> union(input);
+            default ->
+                random.nextBoolean()
+                        ? join(input, plan(random.nextInt(depth)))
+                        : join(plan(random.nextInt(depth)), input);
+        };
+    }
+
+    /** Sometimes joins a plan to rows that it reads twice. */
+    public Plan whole(int depth) {
+        if (random.nextInt(10) > 0) {
+            return plan(depth);
+        }
+        Plan shared = plan(depth - 1);
+        return new Plan.With(
+                List.of(), List.of(shared), join(union(new Plan.Shared(0, shared.types())), plan(depth - 1)));
+    }
+
+    /** As {@link #shrunkJoins}, and sometimes as the input of a further join. */
+    public Plan aroundShrunkJoins(int joins) {
+        Plan shrunk = shrunkJoins(joins);
+        return random.nextBoolean() ? shrunk : project(join(scan(), project(shrunk)));
+    }
+
+    /** Joins of scans under an aggregate or a limit: the shape that can be divided among nodes, if the kinds of join allow. */
+    private Plan shrunkJoins(int joins) {
+        Plan joined = joins(joins);
+        return random.nextBoolean()
+                ? aggregate(joined)
+                : new Plan.Sort(joined, totalOrder(joined), count(3), count(12));
+    }
+
+    /** The shape that can be answered from a shortlist. */
+    public Plan firstOfJoins(int joins) {
+        Plan joined = random.nextBoolean() ? joins(joins) : project(joins(joins));
+        return new Plan.Sort(
+                joined, totalOrder(joined), count(3), new Expr.Literal(Type.BIGINT, random.nextLong(1, 12)));
+    }
+
+    private Plan joins(int joins) {
+        Plan joined = scan();
+        for (int i = 0; i < joins; i++) {
+            Plan other = plan(random.nextInt(8) == 0 ? 1 : 0);
+            joined = random.nextBoolean() ? join(joined, other) : join(other, joined);
+        }
+        return joined;
+    }
+
+    private Plan scan() {
+        Expr filter = random.nextBoolean()
+                ? Expr.TRUE
+                : condition(COLUMNS.stream().map(Column::type).toList());
+        return new Plan.Scan(
+                any(indices), COLUMNS, filter, shuffled(COLUMNS.size()).subList(0, random.nextInt(2, 6)));
+    }
+
+    private Plan values() {
+        List<Type> types = List.of(Type.TEXT, Type.BIGINT);
+        return new Plan.Values(
+                types,
+                Stream.generate(() -> types.stream().map(this::literal).toList())
+                        .limit(random.nextInt(4))
+                        .toList());
+    }
+
+    private Plan union(Plan input) {
+        return new Plan.UnionAll(List.of(input, new Plan.Filter(input, condition(input.types()))));
+    }
+
+    private Plan project(Plan input) {
+        List<Expr> columns = new ArrayList<>();
+        for (int column : someColumns(input, 1, 5)) {
+            Expr ref = new Expr.Ref(column, input.types().get(column));
+            columns.add(
+                    switch (random.nextInt(5)) {
+                        case 0 -> Exprs.call(Op.COALESCE, ref.type(), ref, literal(ref.type()));
+                        case 1, 2 -> ref.type() == Type.INTEGER ? Exprs.call(Op.CAST, Type.BIGINT, ref) : ref;
+                        default -> ref;
+                    });
+        }
+        return new Plan.Project(input, columns);
+    }
+
+    private Plan join(Plan left, Plan right) {
+        List<Plan.Join.Key> keys = new ArrayList<>();
+        int wanted = any(List.of(0, 1, 1, 1, 1, 1, 1, 2, 2));
+        for (int column : shuffled(left.types().size())) {
+            shuffled(right.types().size()).stream()
+                    .filter(other -> keys.size() < wanted
+                            && right.types().get(other) == left.types().get(column))
+                    .findFirst()
+                    .ifPresent(other -> keys.add(new Plan.Join.Key(column, other, random.nextInt(6) == 0)));
+        }
+        Expr residual = random.nextInt(4) == 0 ? condition(Reference.concat(left.types(), right.types())) : Expr.TRUE;
+        Plan.Join.Kind kind = random.nextInt(4) == 0 ? Plan.Join.Kind.INNER : any(List.of(Plan.Join.Kind.values()));
+        return new Plan.Join(kind, left, right, keys, residual);
+    }
+
+    private Plan aggregate(Plan input) {
+        List<Integer> groupBy = someColumns(input, 0, 2);
+        List<AggregateCall> calls = new ArrayList<>();
+        for (int column : someColumns(input, groupBy.isEmpty() ? 1 : 0, 3)) {
+            Type type = input.types().get(column);
+            int filter = random.nextBoolean() ? input.types().indexOf(Type.BOOLEAN) : -1;
+            boolean distinct = random.nextInt(4) == 0;
+            List<Integer> args = List.of(column);
+            calls.add(
+                    switch (random.nextInt(type == Type.BOOLEAN ? 2 : type == Type.INTEGER ? 6 : 4)) {
+                        case 0 -> new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, filter);
+                        case 1 -> new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, args, distinct, filter);
+                        case 2 -> new AggregateCall(AggregateCall.Kind.MIN, type, args, distinct, filter);
+                        case 3 -> new AggregateCall(AggregateCall.Kind.MAX, type, args, distinct, filter);
+                        default -> new AggregateCall(AggregateCall.Kind.SUM, Type.BIGINT, args, distinct, filter);
+                    });
+        }
+        return new Plan.Aggregate(input, groupBy, calls);
+    }
+
+    private Expr condition(List<Type> types) {
+        int column = random.nextInt(types.size());
+        Type type = types.get(column);
+        Expr ref = new Expr.Ref(column, type);
+        if (random.nextInt(8) == 0) {
+            return Exprs.call(Op.IS_NULL, Type.BOOLEAN, ref);
+        }
+        Expr other = types.lastIndexOf(type) == column ? literal(type) : new Expr.Ref(types.lastIndexOf(type), type);
+        return Exprs.compare(any(List.of(Op.EQ, Op.NE, Op.LT, Op.LT, Op.GE, Op.GE)), ref, other);
+    }
+
+    /** Only with every column as a key does a limit have one right answer. */
+    private List<SortKey> totalOrder(Plan input) {
+        return shuffled(input.types().size()).stream()
+                .map(column -> new SortKey(column, random.nextBoolean(), random.nextBoolean()))
+                .toList();
+    }
+
+    private Expr count(int most) {
+        return new Expr.Literal(Type.BIGINT, random.nextInt(4) == 0 ? null : Long.valueOf(random.nextInt(most + 1)));
+    }
+
+    private Expr literal(Type type) {
+        return new Expr.Literal(type, value(type));
+    }
+
+    private List<Integer> someColumns(Plan input, int least, int most) {
+        List<Integer> all = shuffled(input.types().size());
+        return all.subList(0, Math.min(all.size(), random.nextInt(least, most + 1)));
+    }
+
+    private List<Integer> shuffled(int count) {
+        List<Integer> all = new ArrayList<>(IntStream.range(0, count).boxed().toList());
+        Collections.shuffle(all, random);
+        return all;
+    }
+
+    public <T> T any(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,159 @@
+package io.cutline.exec.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.CutlineException;
+import io.cutline.cut.Cut;
+import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
+import io.cutline.exec.exchange.Branching;
+import io.cutline.exec.spill.Spill;
+import io.cutline.plan.logical.Plan;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Random plans must give the reference's rows, whatever the term cap, the page size, the memory and the replies that are lost. */
+@Timeout(600)
+public class RandomPlansTest {
+    private static final long SEED = Long.getLong("seed", System.nanoTime());
+    private static final int PLANS = Integer.getInteger("plans", 400);
+    private static final Map<String, Integer> SIZES = new TreeMap<>(Map.of("big", 400, "middle", 130, "tiny", 9));
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest(
+            name =
+                    "cap {0}, pages of {1} bytes, {2}% of replies lost, spilling above {3} bytes, shares of {4} rows, fan-out {5}")
+    @CsvSource({
+        "65000, 8000000, 0, 100000000, 1000, 0",
+        "65, 8000000, 0, 100000000, 1000, 0",
+        "1, 8000000, 0, 100000000, 1000, 0",
+        "65, 1000, 5, 100000000, 1000, 0",
+        "1, 20000, 5, 100000000, 1000, 0",
+        "65000, 1, 5, 100000000, 1000, 0",
+        "65000, 8000000, 0, 2000, 1000, 0",
+        "65, 1000, 5, 30000, 1000, 0",
+        "65, 8000000, 5, 100000000, 20, 0",
+        "65, 1, 5, 100000000, 20, 0",
+        "65000, 1000, 0, 2000, 2, 0",
+        "65000, 8000000, 0, 100000000, 1000, 2",
+        "65, 1000, 5, 30000, 1000, 2",
+        "1, 20000, 5, 100000000, 20, 3"
+    })
+    void everyPlanGivesTheRowsOfTheReference(
+            int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows, int fanOut) throws IOException {
+        long seed = SEED + cap + pageBytes;
+        RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(
+                folder,
+                TestCluster.settings(pageBytes)
+                        .with(new Spill.Limits(spillAbove, 1 << 30, 0))
+                        .withShareRows(shareRows)
+                        .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut)))) {
+            Reference reference = load(cluster, random, cap, fanOut == 0 ? 1 : 5);
+            Cut cut = cluster.cut();
+            for (var size : SIZES.entrySet()) {
+                // Every copy is now ahead of the cut, and has to rewind.
+                cluster.load(size.getKey(), random.rows(size.getValue() / 2));
+            }
+            Random faults = new Random(seed);
+            cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
+            for (int i = 0; i < PLANS; i++) {
+                Plan plan = shareRows < 1000 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i % 4);
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                var keyTravel = random.any(List.of(Engine.KeyTravel.values()));
+                check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);
+            }
+            cluster.awaitIdle();
+        }
+    }
+
+    /** A projection serves no cut that is older than it is, so here the writes come after the stores have built theirs. */
+    @Test
+    void plansGiveTheSameRowsFromProjections() throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS)) {
+            Reference reference = load(cluster, random, 65);
+            Cut cut = cluster.cut();
+            for (int round = 1; round <= 3; round++) {
+                for (int i = 0; cluster.projectedScans() < 200L * round; i++) {
+                    Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                    check(engine, cluster.query(random.plan(1 + i % 4), cut), reference, "-Dseed=" + SEED);
+                }
+                for (var size : SIZES.entrySet()) {
+                    cluster.load(size.getKey(), random.rows(size.getValue() / 4));
+                }
+            }
+        }
+    }
+
+    /** Indices this small seldom repay a shortlist, unless keys must travel as filters. */
+    @Test
+    void theFirstRowsOfJoinsAreTheSameFromShortlists() throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS)) {
+            Reference reference = load(cluster, random, 65);
+            for (int i = 0; i < 4 * PLANS; i++) {
+                var keyTravel = i % 4 == 0 ? Engine.KeyTravel.AUTO : Engine.KeyTravel.FILTER;
+                Engine.Query query = cluster.query(random.firstOfJoins(1 + i % 3 / 2), cluster.cut(), keyTravel);
+                check(
+                        cluster.engine(random.any(TestCluster.NODES)),
+                        query,
+                        reference,
+                        "-Dseed=" + SEED + ", plan " + i);
+            }
+            cluster.awaitIdle();
+        }
+    }
+
+    private static Reference load(TestCluster cluster, RandomPlans random, int cap) throws IOException {
+        return load(cluster, random, cap, 1);
+    }
+
+    private static Reference load(TestCluster cluster, RandomPlans random, int cap, int leastGroups)
+            throws IOException {
+        Map<String, List<List<Object>>> data = new HashMap<>();
+        for (var size : SIZES.entrySet()) {
+            data.put(size.getKey(), random.rows(size.getValue()));
+            cluster.create(size.getKey(), RandomPlans.MAPPING, leastGroups + data.size() % 3, cap);
+            cluster.load(size.getKey(), data.get(size.getKey()));
+        }
+        return new Reference(data);
+    }
+
+    private static void check(Engine engine, Engine.Query query, Reference reference, String name) {
+        List<List<Object>> expected;
+        try {
+            expected = reference.run(query.plan());
+        } catch (Reference.TooLarge _) {
+            return;
+        }
+        try (Execution execution = engine.start(query)) {
+            List<List<Object>> actual = TestCluster.rows(execution);
+            assertThat(comparable(actual, query.plan()))
+                    .as("%s%n%s", name, String.join("\n", execution.analysis()))
+                    .isEqualTo(comparable(expected, query.plan()));
+        } catch (CutlineException e) {
+            throw new AssertionError(name + ": " + query.plan(), e);
+        }
+    }
+
+    public static List<String> comparable(List<List<Object>> rows, Plan plan) {
+        Stream<String> lines =
+                rows.stream().map(row -> Reference.canonicalRow(row).toString());
+        return (plan instanceof Plan.Sort ? lines : lines.sorted()).toList();
+    }
+}

@@ -1,0 +1,247 @@
+package io.cutline.exec.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.cut.Cut;
+import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
+import io.cutline.plan.logical.Plan;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.shard.store.LuceneShardStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** Four engines over real shards, two copies of each. The last node holds none, so it must ask for its counts. */
+public class TestCluster implements AutoCloseable {
+    public static final List<String> NODES = List.of("n0", "n1", "n2", "n3");
+    public static final JoinSettings SETTINGS = settings(8 << 20);
+
+    private record Place(String node, UUID index, int shard) {}
+
+    private record Node(LuceneShardStore store, JoinService engine, JoinService.Host host, MeterRegistry meters) {}
+
+    public final TestNetwork network = new TestNetwork();
+    private final Path folder;
+    private final ThreadScheduler scheduler = new ThreadScheduler("test");
+    private final Map<String, Node> nodes = new TreeMap<>();
+    private final Map<Place, Shard> shards = new ConcurrentHashMap<>();
+    private final Map<String, IndexInfo> indices = new ConcurrentHashMap<>();
+    private final Map<String, NodeInfo> members = new ConcurrentHashMap<>();
+    private long logIndex;
+
+    public TestCluster(Path folder, JoinSettings settings) {
+        this.folder = folder;
+        Catalog catalog = new Catalog() {
+            @Override
+            public ClusterState state() {
+                return new ClusterState(1, members, indices);
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> sync() {
+                return CompletableFuture.completedFuture(state());
+            }
+        };
+        for (String name : NODES) {
+            LuceneShardStore store = new LuceneShardStore(System::nanoTime);
+            LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
+            MeterRegistry meters = new SimpleMeterRegistry();
+            var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
+            JoinService engine = new JoinService(host, settings, meters);
+            nodes.put(name, new Node(store, engine, host, meters));
+        }
+    }
+
+    public Path spillFolder(String node) {
+        return folder.resolve(node + "-spill");
+    }
+
+    public static JoinSettings settings(long pageBytes) {
+        return new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes);
+    }
+
+    /** Makes an index with two shards in each of its groups. */
+    public void create(String name, Mapping mapping, int groupCount, int maxTerms) throws IOException {
+        UUID uuid = UUID.randomUUID();
+        List<GroupInfo> groups = new ArrayList<>();
+        for (int group = 0; group < groupCount; group++) {
+            List<String> members = List.of(NODES.get(group % 3), NODES.get((group + 1) % 3));
+            groups.add(new GroupInfo(UUID.randomUUID(), 2 * group, 2, members, members));
+        }
+        var settings = new IndexSettings(2 * groupCount, 1, maxTerms);
+        IndexInfo index = new IndexInfo(name, uuid, 0, true, settings, mapping, groups);
+        for (int shard = 0; shard < settings.shards(); shard++) {
+            for (String node : index.groupOf(shard).members()) {
+                Path path = Files.createDirectories(folder.resolve(node + "-" + uuid + "-" + shard));
+                var own = new ShardStore.Settings(uuid, shard / 2, shard, maxTerms);
+                Shard copy = nodes.get(node).store().open(path, own, _ -> {});
+                copy.lease("test", -1, Duration.ofHours(1));
+                shards.put(new Place(node, uuid, shard), copy);
+            }
+        }
+        indices.put(name, index);
+    }
+
+    /** Writes rows, which have a value for each field of the mapping, under the ids 0 and up. */
+    public void load(String name, List<List<Object>> rows) throws IOException {
+        write(
+                name,
+                IntStream.range(0, rows.size())
+                        .mapToObj(id -> put(name, "" + id, rows.get(id)))
+                        .toList());
+    }
+
+    public Write put(String name, String id, List<Object> row) {
+        return new Write.Index(
+                id, json(indices.get(name).mapping(), row).getBytes(StandardCharsets.UTF_8), Optional.empty());
+    }
+
+    public void write(String name, List<Write> all) throws IOException {
+        IndexInfo index = indices.get(name);
+        Map<Integer, List<Write>> byShard = new TreeMap<>();
+        all.forEach(write -> byShard.computeIfAbsent(index.shardOf(write.id()), _ -> new ArrayList<>())
+                .add(write));
+        Shard.Stamp stamp = new Shard.Stamp(logIndex++, 1, 0);
+        for (var writes : byShard.entrySet()) {
+            for (String node : index.groupOf(writes.getKey()).members()) {
+                Shard copy = shards.get(new Place(node, index.uuid(), writes.getKey()));
+                assertThat(copy.apply(stamp, index.mapping(), writes.getValue()))
+                        .hasOnlyElementsOfType(WriteResult.Applied.class);
+            }
+        }
+    }
+
+    /** Turns the rows in memory into segments, on one node's copies. */
+    public void commit(String node) throws IOException {
+        for (var copy : shards.entrySet()) {
+            if (copy.getKey().node().equals(node)) {
+                copy.getValue().commit();
+            }
+        }
+    }
+
+    private static String json(Mapping mapping, List<Object> row) {
+        List<String> fields = new ArrayList<>();
+        for (Mapping.Field field : mapping.fields()) {
+            Object value = row.get(fields.size());
+            fields.add("\"" + field.name() + "\":" + (value instanceof String text ? '"' + text + '"' : value));
+        }
+        return "{" + String.join(",", fields) + "}";
+    }
+
+    /** Everything written so far. */
+    public Cut cut() {
+        Map<UUID, Cut.Numbers> numbers = new HashMap<>();
+        for (IndexInfo index : indices.values()) {
+            long[] seqNos = new long[index.settings().shards()];
+            Arrays.setAll(
+                    seqNos,
+                    shard -> shards.get(new Place(index.groupOf(shard).members().getFirst(), index.uuid(), shard))
+                            .maxSeqNo());
+            numbers.put(index.uuid(), new Cut.Numbers(0, seqNos));
+        }
+        return new Cut(1, numbers);
+    }
+
+    public JoinService engine(String node) {
+        return nodes.get(node).engine();
+    }
+
+    /** Lists the node among the cluster's members, and gives its place there, for a layer above the engine. */
+    protected JoinService.Host join(String node) {
+        members.put(node, new NodeInfo(node, "", "", "", "", true, false));
+        return nodes.get(node).host();
+    }
+
+    protected MeterRegistry meters(String node) {
+        return nodes.get(node).meters();
+    }
+
+    protected Map<String, IndexInfo> indices() {
+        return Map.copyOf(indices);
+    }
+
+    public Engine.Query query(Plan plan, Cut cut) {
+        return query(plan, cut, Engine.KeyTravel.AUTO);
+    }
+
+    public Engine.Query query(Plan plan, Cut cut, Engine.KeyTravel keyTravel) {
+        return new Engine.Query(plan, List.of(), indices, cut, false, keyTravel);
+    }
+
+    public Execution start(String node, Plan plan) {
+        return engine(node).start(query(plan, cut()));
+    }
+
+    public static List<List<Object>> rows(Execution execution) {
+        List<List<Object>> rows = new ArrayList<>();
+        for (Optional<Batch> batch = execution.next(); batch.isPresent(); batch = execution.next()) {
+            IntStream.range(0, batch.get().rows()).mapToObj(batch.get()::row).forEach(rows::add);
+        }
+        return rows;
+    }
+
+    /** A gauge's sum over the nodes. */
+    public double gauge(String name) {
+        return nodes.values().stream()
+                .mapToDouble(node -> node.meters().get(name).gauge().value())
+                .sum();
+    }
+
+    public long projectedScans() {
+        return nodes.values().stream()
+                .mapToLong(node -> node.store().projectedScans())
+                .sum();
+    }
+
+    public void awaitIdle() {
+        List<String> gauges = List.of(
+                "cutline.query.memory",
+                "cutline.query.spill",
+                "cutline.queries.running",
+                "cutline.queries.queued",
+                "cutline.scans.running",
+                "cutline.fragments.held");
+        await().atMost(Duration.ofSeconds(60))
+                .untilAsserted(() ->
+                        gauges.forEach(name -> assertThat(gauge(name)).as(name).isZero()));
+    }
+
+    @Override
+    public void close() {
+        nodes.values().forEach(node -> node.engine().close());
+        shards.values().forEach(Shard::close);
+        nodes.values().forEach(node -> node.store().close());
+        scheduler.close();
+    }
+}

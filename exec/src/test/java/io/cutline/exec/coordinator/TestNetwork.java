@@ -1,0 +1,86 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.rpc.NoReply;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+
+/** A transport within one JVM. Messages are really encoded, and a test can kill a node or lose its replies. */
+public final class TestNetwork {
+    private final Map<String, Map<String, Transport.Handler<?, ?>>> handlers = new ConcurrentHashMap<>();
+    private final Set<String> dead = ConcurrentHashMap.newKeySet();
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
+    private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
+
+    /** The test is shown each request, with the node that it goes to. */
+    public void watchRequests(BiConsumer<String, Object> test) {
+        watcher = test;
+    }
+
+    public void kill(String node) {
+        dead.add(node);
+    }
+
+    /** Calls to it neither end nor time out. */
+    public void silence(String node) {
+        silent.add(node);
+    }
+
+    /** The test is asked about each reply, with the node that made it. A lost one breaks the connection. */
+    public void loseReplies(BiPredicate<String, Object> test) {
+        losesReply = test;
+    }
+
+    public Transport join(String self) {
+        handlers.put(self, new ConcurrentHashMap<>());
+        return new Transport() {
+            @Override
+            public String self() {
+                return self;
+            }
+
+            @Override
+            public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+                if (silent.contains(node)) {
+                    return new CompletableFuture<>();
+                }
+                return dead.contains(node) || dead.contains(self)
+                        ? CompletableFuture.failedFuture(new NoReply(node, "connection refused"))
+                        : deliver(self, node, rpc, request);
+            }
+
+            @Override
+            public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
+                handlers.get(self).put(rpc.name(), handler);
+            }
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private <Q, R> CompletableFuture<R> deliver(String from, String to, Rpc<Q, R> rpc, Q request) {
+        watcher.accept(to, request);
+        boolean local = from.equals(to);
+        var handler = (Transport.Handler<Q, R>) handlers.get(to).get(rpc.name());
+        CompletableFuture<R> handled = handler.handle(from, local ? request : copy(rpc.request(), request));
+        CompletableFuture<R> reply = handled.thenApply(value -> {
+            if (losesReply.test(to, value) || dead.contains(to)) {
+                throw new NoReply(to, "connection reset");
+            }
+            return local ? value : copy(rpc.reply(), value);
+        });
+        reply.whenComplete((_, _) -> handled.cancel(false));
+        return reply;
+    }
+
+    private static <T> T copy(Codec<T> codec, T value) {
+        return codec.decode(codec.encode(value));
+    }
+}

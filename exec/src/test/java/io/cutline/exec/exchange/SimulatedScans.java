@@ -1,0 +1,280 @@
+package io.cutline.exec.exchange;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Codec;
+import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.exec.task.ScanRequest;
+import io.cutline.exec.task.Traffic;
+import io.cutline.exec.task.WorkerCalls;
+import io.cutline.plan.physical.Cursor;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The real dispatcher against model workers. A model shard has a few key batches of a few numbered rows, and a worker
+ * serves a random amount of it, or refuses it.
+ */
+final class SimulatedScans {
+    static final List<String> WORKERS = List.of("n0", "n1", "n2", "n3", "n4", "n5");
+    static final int SHARDS = 24;
+    private static final int BATCHES = 2;
+    private static final int ROWS_PER_BATCH = 3;
+    static final List<Long> ALL_ROWS = allRows(SHARDS);
+
+    /** A scan that has ended, with its rows in rising order, or its failure. */
+    record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, long endNanos, Traffic traffic) {}
+
+    final Simulation sim;
+    final List<Result> results = new ArrayList<>();
+    final Memory memory = Memory.ofNode(Long.MAX_VALUE);
+    final Map<String, Integer> requestsByNode = new TreeMap<>();
+    final Map<String, ScanReply.Reason> refusing = new HashMap<>();
+    /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
+    final Map<String, Integer> coldRequests = new HashMap<>();
+    /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
+    double fickleness;
+    /** A planted bug: workers leave out the last write of the cut. */
+    boolean rewindsTooFar;
+
+    Duration serviceTime = Duration.ofMillis(2);
+    private final IndexInfo index;
+    private final Branching branching;
+    private final Map<String, Dispatcher> dispatchers = new HashMap<>();
+    private final Map<String, Memory> relayMemory = new HashMap<>();
+    private final Map<String, Dispatcher.LocalWorker> localWorkers = new HashMap<>();
+    private final long relayPageBytes;
+    private int started;
+
+    SimulatedScans(long seed) {
+        this(seed, Branching.FLAT);
+    }
+
+    SimulatedScans(long seed, Branching branching) {
+        this(
+                seed,
+                branching,
+                WORKERS,
+                IntStream.range(0, SHARDS / 2)
+                        .mapToObj(group ->
+                                new GroupInfo(new UUID(1, group), 2 * group, 2, members(group), members(group)))
+                        .toList());
+    }
+
+    SimulatedScans(long seed, Branching branching, List<String> workers, List<GroupInfo> groups) {
+        sim = new Simulation(seed);
+        this.branching = branching;
+        relayPageBytes = seed % 2 == 0 ? 1 << 20 : 100;
+        int shards = groups.stream().mapToInt(GroupInfo::shardCount).sum();
+        index = new IndexInfo(
+                "orders", new UUID(0, 0), 0, true, new IndexSettings(shards, 2, 10), Mapping.EMPTY, groups);
+        workers.forEach(this::startWorker);
+        startDispatcher(sim.start("coordinator"));
+    }
+
+    static List<Long> allRows(int shards) {
+        return LongStream.range(0, (long) shards * BATCHES * ROWS_PER_BATCH)
+                .boxed()
+                .toList();
+    }
+
+    long heldByRelays() {
+        return relayMemory.values().stream().mapToLong(Memory::used).sum();
+    }
+
+    private Dispatcher startDispatcher(SimNode node) {
+        var known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
+        var dispatcher = new Dispatcher(
+                node,
+                node,
+                new Catalog() {
+                    @Override
+                    public ClusterState state() {
+                        return known;
+                    }
+
+                    @Override
+                    public CompletableFuture<ClusterState> sync() {
+                        return CompletableFuture.completedFuture(state());
+                    }
+                },
+                branching);
+        dispatchers.put(node.self(), dispatcher);
+        return dispatcher;
+    }
+
+    static List<String> members(int group) {
+        return IntStream.range(group, group + 3)
+                .mapToObj(i -> WORKERS.get(i % 6))
+                .toList();
+    }
+
+    SimNode node(String name) {
+        return sim.node(name).orElseThrow();
+    }
+
+    void startWorker(String name) {
+        SimNode node = sim.start(name);
+        Set<UUID> kept = new HashSet<>();
+        Transport.Handler<ScanRequest, ScanReply> handler = (_, request) -> {
+            requestsByNode.merge(name, 1, Integer::sum);
+            CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+            boolean forgotten = request.fragment().isEmpty() && (!kept.contains(request.scan()) || fickle());
+            kept.add(request.scan());
+            boolean cold = coldRequests.merge(name, -1, Integer::sum) >= 0;
+            node.schedule(
+                    serviceTime.plusMillis(cold ? 80 : 0),
+                    () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request)));
+            return reply;
+        };
+        node.serve(WorkerCalls.SCAN, handler);
+        node.serve(WorkerCalls.BULK_SCAN, handler);
+        node.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
+        node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
+        Memory own = Memory.ofNode(Long.MAX_VALUE);
+        relayMemory.put(name, own);
+        localWorkers.put(name, request -> handler.handle(name, request));
+        Dispatcher dispatcher = startDispatcher(node);
+        if (!branching.equals(Branching.FLAT)) {
+            new Relay(dispatcher, localWorkers.get(name), node, own::part, relayPageBytes).serve();
+        }
+    }
+
+    private boolean fickle() {
+        return sim.random().nextDouble() < fickleness;
+    }
+
+    private boolean fickleTwice() {
+        boolean once = fickle();
+        return once && fickle();
+    }
+
+    private ScanReply page(String node, ScanRequest request) {
+        List<Long> rows = new ArrayList<>();
+        List<Cursor> remaining = new ArrayList<>();
+        List<ScanReply.Refusal> refusals = new ArrayList<>();
+        for (Cursor cursor : request.cursors()) {
+            if (refusing.containsKey(node) || fickleTwice()) {
+                refusals.add(
+                        new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
+                remaining.add(cursor);
+                continue;
+            }
+            int next = cursor.batch() * ROWS_PER_BATCH + (int) cursor.afterSeqNo() + 1;
+            while (next < BATCHES * ROWS_PER_BATCH && !fickle()) {
+                if (next % ROWS_PER_BATCH
+                        <= (rewindsTooFar ? Math.max(-1, cursor.cutSeqNo() - 1) : cursor.cutSeqNo())) {
+                    rows.add((long) cursor.shard() * BATCHES * ROWS_PER_BATCH + next);
+                }
+                next++;
+            }
+            if (next < BATCHES * ROWS_PER_BATCH) {
+                remaining.add(new Cursor(
+                        cursor.shard(), cursor.cutSeqNo(), next / ROWS_PER_BATCH, next % ROWS_PER_BATCH - 1));
+            }
+        }
+        Collections.shuffle(remaining, sim.random());
+        Batch batch = new Batch(rows.size(), List.of(Vector.of(Type.BIGINT, rows)));
+        Packed packed = Packed.of(Codec.of(ScanReply.Rows.class), new ScanReply.Rows(List.of(batch)));
+        return new ScanReply.Page(
+                packed,
+                remaining,
+                refusals,
+                false,
+                new ScanReply.Work(rows.size(), serviceTime.toNanos(), serviceTime.toNanos()));
+    }
+
+    /** Starts a scan at each interval, and runs until the last has begun. */
+    void load(int count, Duration interval) {
+        load(count, interval, () -> "coordinator");
+    }
+
+    void load(int count, Duration interval, Supplier<String> coordinators) {
+        for (int i = 0; i < count; i++) {
+            started++;
+            SimNode coordinator = node(coordinators.get());
+            coordinator.execute(() -> scan(coordinator));
+            sim.run(interval);
+        }
+    }
+
+    /** Waits for the scans under way, and gives the results since the last call. */
+    List<Result> finish() {
+        assertThat(sim.runUntil(() -> results.size() == started, Duration.ofMinutes(30)))
+                .as("every scan ends")
+                .isTrue();
+        List<Result> ended = List.copyOf(results);
+        results.clear();
+        started = 0;
+        return ended;
+    }
+
+    private void scan(SimNode coordinator) {
+        List<Cursor> cursors = IntStream.range(0, index.settings().shards())
+                .mapToObj(shard -> Cursor.start(shard, ROWS_PER_BATCH - 1))
+                .toList();
+        Packed fragment = Packed.of(Codec.of(String.class), "fragment");
+        UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
+        var job = new Dispatcher.Job(id, index, cursors, fragment, 0, List.of());
+        Dispatcher.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
+            throw new AssertionError("the coordinator holds no shard");
+        });
+        read(
+                coordinator,
+                dispatchers.get(coordinator.self()).open(job, local, memory),
+                new ArrayList<>(),
+                sim.nowNanos());
+    }
+
+    private void read(SimNode coordinator, FanOut fanOut, List<Long> rows, long startNanos) {
+        fanOut.next().whenComplete((page, failure) -> {
+            if (failure == null && page.isPresent()) {
+                for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
+                    Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
+                }
+                // A reader that is slow lets pages pile up, and holds back new requests.
+                coordinator.schedule(
+                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, fanOut, rows, startNanos));
+            } else {
+                fanOut.close();
+                results.add(new Result(
+                        rows.stream().sorted().toList(),
+                        Optional.ofNullable(failure).map(CutlineException::of),
+                        Duration.ofNanos(sim.nowNanos() - startNanos),
+                        sim.nowNanos(),
+                        fanOut.traffic()));
+            }
+        });
+    }
+}

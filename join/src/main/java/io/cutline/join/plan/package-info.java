@@ -1,2 +1,0 @@
-/** What a query means, as the SQL front end hands it to the engine. */
-package io.cutline.join.plan;

@@ -1,0 +1,29 @@
+package io.cutline.plan.algebra;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** What trees of lists need again and again. */
+public final class Lists {
+    private Lists() {}
+
+    public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+        List<T> both = new ArrayList<>(first);
+        both.addAll(second);
+        return both;
+    }
+
+    public static <T, R> List<R> map(List<? extends T> list, Function<? super T, ? extends R> function) {
+        List<R> mapped = new ArrayList<>(list.size());
+        for (T element : list) {
+            mapped.add(function.apply(element));
+        }
+        return mapped;
+    }
+
+    public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
+        return list.stream().filter(test).toList();
+    }
+}

@@ -1,0 +1,138 @@
+package io.cutline.plan.algebra;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** An operator. Those named as in {@code Plan} mean the same. Trees share subtrees, so hash them by identity. */
+public sealed interface Node {
+
+    /** An absent OFFSET or LIMIT. */
+    Expr NO_LIMIT = new Expr.Literal(Type.BIGINT, null);
+
+    /** What a SELECT without FROM reads. */
+    static Node oneRow() {
+        return new Values(List.of(), List.of(List.of()));
+    }
+
+    List<Ref> columns();
+
+    default List<Node> inputs() {
+        return switch (this) {
+            case Scan _, Values _ -> List.of();
+            case Filter filter -> List.of(filter.input());
+            case Project project -> List.of(project.input());
+            case Join join -> List.of(join.left(), join.right());
+            case Aggregate aggregate -> List.of(aggregate.input());
+            case Sort sort -> List.of(sort.input());
+            case Union union -> union.arms();
+        };
+    }
+
+    default Node withInputs(UnaryOperator<Node> change) {
+        return switch (this) {
+            case Scan _, Values _ -> this;
+            case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
+            case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
+            case Join(var kind, var left, var right, var condition) ->
+                new Join(kind, change.apply(left), change.apply(right), condition);
+            case Aggregate(var input, var groupBy, var calls, var results) ->
+                new Aggregate(change.apply(input), groupBy, calls, results);
+            case Sort(var input, var partition, var keys, var offset, var limit) ->
+                new Sort(change.apply(input), partition, keys, offset, limit);
+            case Union(var columns, var arms) -> new Union(columns, Lists.map(arms, change));
+        };
+    }
+
+    /** The only places where a variable of an enclosing query may appear. */
+    default List<Expr> expressions() {
+        return switch (this) {
+            case Filter filter -> List.of(filter.condition());
+            case Project project -> project.values();
+            case Join join -> List.of(join.condition());
+            case Scan _, Values _, Aggregate _, Sort _, Union _ -> List.of();
+        };
+    }
+
+    default Node where(List<Expr> conditions) {
+        return conditions.isEmpty() ? this : new Filter(this, Exprs.and(conditions));
+    }
+
+    default Node distinct() {
+        return new Aggregate(this, columns(), List.of(), List.of());
+    }
+
+    record Scan(String index, List<Column> fields, List<Ref> columns) implements Node {}
+
+    /** The rows read no variable. */
+    record Values(List<Ref> columns, List<List<Expr>> rows) implements Node {}
+
+    record Filter(Node input, Expr condition) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return input.columns();
+        }
+    }
+
+    record Project(Node input, List<Ref> columns, List<Expr> values) implements Node {}
+
+    record Join(Kind kind, Node left, Node right, Expr condition) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return kind == Kind.SEMI || kind == Kind.ANTI
+                    ? left.columns()
+                    : Lists.concat(left.columns(), right.columns());
+        }
+    }
+
+    /** The calls name their columns by variable, and give {@code results}. */
+    record Aggregate(Node input, List<Ref> groupBy, List<AggregateCall> calls, List<Ref> results) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return Lists.concat(groupBy, results);
+        }
+
+        /** A result, read through an outer join that may have found no group: a count of no rows is 0. */
+        Expr resultOrEmpty(int call, Ref result) {
+            return calls.get(call).kind() == AggregateCall.Kind.COUNT
+                    ? Exprs.call(Op.COALESCE, Type.BIGINT, result, new Expr.Literal(Type.BIGINT, 0L))
+                    : result;
+        }
+    }
+
+    /** OFFSET and LIMIT count within each partition, if there is any. The keys name their columns by variable. */
+    record Sort(Node input, List<Ref> partition, List<SortKey> keys, Expr offset, Expr limit) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return input.columns();
+        }
+
+        public boolean dropsRows() {
+            return !offset.equals(NO_LIMIT) || !limit.equals(NO_LIMIT);
+        }
+
+        /**
+         * This sort of other rows, once for each value of some columns. Ties are broken, because a correlated subquery may
+         * be copied before it is rewritten, and the copies must agree.
+         */
+        Sort forEach(List<Ref> values, Node rows) {
+            Map<Integer, SortKey> total = new LinkedHashMap<>();
+            keys.forEach(key -> total.put(key.column(), key));
+            input.columns().forEach(tie -> total.putIfAbsent(tie.index(), new SortKey(tie.index(), false, false)));
+            return new Sort(rows, Lists.concat(partition, values), List.copyOf(total.values()), offset, limit);
+        }
+    }
+
+    /** UNION ALL. The arms' columns correspond by position. */
+    record Union(List<Ref> columns, List<Node> arms) implements Node {}
+}

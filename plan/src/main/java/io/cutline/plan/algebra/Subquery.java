@@ -1,0 +1,26 @@
+package io.cutline.plan.algebra;
+
+import io.cutline.core.expr.Expr;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** A query inside an expression. */
+public sealed interface Subquery {
+    Node rows();
+
+    /** The rows have one column. */
+    record Scalar(Node rows) implements Subquery {}
+
+    record Exists(Node rows) implements Subquery {}
+
+    /**
+     * Whether some row passes all the comparisons, each of an outer value with one of its columns.
+     *
+     * @param outerNull whether any of those outer values is NULL
+     */
+    record Any(Node rows, List<Expr> comparisons, Expr outerNull) implements Subquery {
+        public Any map(UnaryOperator<Expr> change) {
+            return new Any(rows, Lists.map(comparisons, change), change.apply(outerNull));
+        }
+    }
+}

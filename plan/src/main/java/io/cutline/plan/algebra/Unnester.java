@@ -1,0 +1,254 @@
+package io.cutline.plan.algebra;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.plan.algebra.Decorrelator.Keyed;
+import io.cutline.plan.algebra.Decorrelator.Opened;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Some rows, to which the subqueries of expressions over them are joined one by one. */
+public final class Unnester {
+    private static final AggregateCall COUNT_ROWS =
+            new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
+
+    private final Workspace workspace;
+    private final Node base;
+    private final Map<List<Expr>, Expr> joined = new HashMap<>();
+
+    /** Those of the expression at hand. */
+    private Guards guards = Guards.NONE;
+
+    private Node node;
+
+    public Unnester(Workspace workspace, Node rows) {
+        this.workspace = workspace;
+        this.base = rows;
+        this.node = rows;
+    }
+
+    /** The rows for which a condition is true. They may gain columns. */
+    public static Node filter(Workspace workspace, Node rows, Expr condition) {
+        List<Expr> conjuncts = Exprs.conjuncts(condition);
+        Unnester unnester =
+                new Unnester(workspace, rows.where(Lists.filter(conjuncts, c -> !workspace.hasSubquery(c))));
+        Lists.filter(conjuncts, workspace::hasSubquery).forEach(conjunct -> unnester.keepIf(conjunct, true));
+        return unnester.node;
+    }
+
+    /** A join whose right side may read the left's columns. It cannot be FULL. */
+    public static Node lateral(Workspace workspace, Kind kind, Node left, Node right) {
+        return new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
+    }
+
+    /** The same rows as at first, with the columns that {@link #value} has needed. */
+    public Node node() {
+        return node;
+    }
+
+    /** The same value without subqueries, over {@link #node}. */
+    public Expr value(Expr expr) {
+        Optional<Subquery> subquery = workspace.subquery(expr);
+        if (subquery.isPresent()) {
+            List<Expr> use = guards.and(expr).conditions();
+            if (!joined.containsKey(use)) {
+                joined.put(use, join(subquery.get()));
+            }
+            return joined.get(use);
+        }
+        return expr instanceof Expr.Call call && workspace.hasSubquery(call) ? lazily(call) : expr;
+    }
+
+    /** Notes, for each argument, what must hold for it to be reached. */
+    private Expr lazily(Expr.Call call) {
+        Guards outer = guards;
+        Guards beforeWhen = guards;
+        List<Expr> args = new ArrayList<>();
+        for (Expr arg : call.args()) {
+            Expr value = value(arg);
+            args.add(value);
+            if (call.op() == Op.AND || call.op() == Op.OR) {
+                guards = guards.and(isNot(value, call.op() == Op.OR ? Expr.TRUE : Expr.FALSE));
+            } else if (call.op() == Op.COALESCE) {
+                guards = guards.and(Terms.isNull(value));
+            } else if (call.op() == Op.CASE && args.size() % 2 == 1) {
+                beforeWhen = guards;
+                guards = guards.and(value);
+            } else if (call.op() == Op.CASE) {
+                guards = beforeWhen.and(isNot(args.get(args.size() - 2), Expr.TRUE));
+            }
+        }
+        guards = outer;
+        return new Expr.Call(call.op(), call.type(), args);
+    }
+
+    private static Expr isNot(Expr condition, Expr truth) {
+        return Exprs.not(Exprs.compare(Op.NOT_DISTINCT, condition, truth));
+    }
+
+    private void keepIf(Expr condition, boolean wanted) {
+        if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
+            keepIf(call.arg(0), !wanted);
+            return;
+        }
+        Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
+        switch (workspace.subquery(condition).orElse(null)) {
+            case Subquery.Exists(Node rows) -> node = open(presence(rows)).joinedTo(kind, node);
+            case Subquery.Any nested -> {
+                Subquery.Any any = nested.map(this::value);
+                Opened rows = open(any.rows());
+                node = rows.and(any.comparisons()).joinedTo(kind, node);
+                if (!wanted) {
+                    // NOT IN also drops a row that matches nothing but might match a NULL.
+                    keepIf(mightMatch(rows, any), false);
+                }
+            }
+            case null, default -> {
+                Expr value = value(condition);
+                node = new Node.Filter(node, wanted ? value : Exprs.not(value));
+            }
+        }
+    }
+
+    private Expr join(Subquery subquery) {
+        return switch (subquery) {
+            case Subquery.Scalar(Node rows) -> scalar(gatedIfCorrelated(rows));
+            case Subquery.Exists(Node rows) -> exists(open(gatedIfCorrelated(presence(rows))));
+            case Subquery.Any nested -> {
+                Subquery.Any any = nested.map(this::value);
+                Opened rows = open(gated(any.rows()));
+                Expr matches = exists(rows.and(any.comparisons()));
+                Expr mightMatch = mightMatch(rows, any);
+                Expr unknown = new Expr.Literal(Type.BOOLEAN, null);
+                yield Exprs.call(Op.CASE, Type.BOOLEAN, matches, Expr.TRUE, mightMatch, unknown, Expr.FALSE);
+            }
+        };
+    }
+
+    /**
+     * Whether the comparisons are unknown for some row. That takes a NULL on one side or the other, and asking about each
+     * side apart spares comparing every pair of rows.
+     */
+    private Expr mightMatch(Opened rows, Subquery.Any any) {
+        Expr innerNull = Exprs.or(Lists.map(any.rows().columns(), Terms::isNull));
+        // With one column a NULL is enough. With more, another column may still tell the rows apart.
+        Opened unknown =
+                any.comparisons().size() == 1 ? rows : rows.and(List.of(Terms.isNull(Exprs.and(any.comparisons()))));
+        return Exprs.or(
+                List.of(exists(unknown.and(List.of(innerNull))), exists(unknown.and(List.of(any.outerNull())))));
+    }
+
+    private Expr exists(Opened rows) {
+        boolean fragile = rows.conditions().stream().anyMatch(Terms::isFragile);
+        Keyed keyed = decorrelator(Terms.variables(rows.conditions()), fragile).keysOfMatches(rows);
+        Ref count = workspace.fresh(Type.BIGINT);
+        Node.Aggregate counts = new Node.Aggregate(keyed.rows(), keyed.keys(), List.of(COUNT_ROWS), List.of(count));
+        joinGroups(counts, keyed);
+        return Exprs.compare(Op.GT, counts.resultOrEmpty(0, count), new Expr.Literal(Type.BIGINT, 0L));
+    }
+
+    private Expr scalar(Node rows) {
+        Ref column = rows.columns().getFirst();
+        if (rows instanceof Node.Project project
+                && project.input() instanceof Node.Aggregate total
+                && total.groupBy().isEmpty()) {
+            return total(total, project.values().getFirst());
+        }
+        // A second row is an error only for the outer rows that use the value, so it is counted here and raised there.
+        AggregateCall any =
+                new AggregateCall(AggregateCall.Kind.ANY_VALUE, column.type(), List.of(column.index()), false, -1);
+        List<Ref> results = List.of(workspace.fresh(Type.BIGINT), workspace.fresh(column.type()));
+        return total(
+                new Node.Aggregate(rows, List.of(), List.of(COUNT_ROWS, any), results),
+                Exprs.call(Op.ONLY_ROW, column.type(), results.get(0), results.get(1)));
+    }
+
+    /** Joins an aggregate that gives one row for each outer row, and returns a value computed from its results. */
+    private Expr total(Node.Aggregate total, Expr value) {
+        Keyed keyed =
+                decorrelator(workspace.reads(total), workspace.isFragile(total)).openByKeys(total.input());
+        List<Ref> results = workspace.fresh(total.results());
+        joinGroups(new Node.Aggregate(keyed.rows(), keyed.keys(), total.calls(), results), keyed);
+        List<Expr> orEmpty = IntStream.range(0, results.size())
+                .mapToObj(call -> total.resultOrEmpty(call, results.get(call)))
+                .toList();
+        return Terms.replace(value, total.results(), orEmpty);
+    }
+
+    private void joinGroups(Node.Aggregate groups, Keyed keyed) {
+        Kind kind = keyed.conditions().isEmpty() ? Kind.INNER : Kind.LEFT;
+        List<Expr> conditions = Lists.map(keyed.conditions(), condition -> guards.protect(condition, keyed.keys()));
+        node = new Node.Join(kind, node, groups, Exprs.and(conditions));
+    }
+
+    private Opened open(Node rows) {
+        return decorrelator(workspace.reads(rows), workspace.isFragile(rows)).open(rows);
+    }
+
+    /** A subquery that reads no outer value and gives one row needs no gate: its error is raised only where it is used. */
+    private Node gatedIfCorrelated(Node rows) {
+        return workspace.reads(rows).intersects(Terms.variables(node.columns())) ? gated(rows) : rows;
+    }
+
+    private Node gated(Node rows) {
+        return guards.isEmpty() || !workspace.isFragile(rows)
+                ? rows
+                : guards.gate(workspace, rows, outerRows(new BitSet(), guards));
+    }
+
+    /**
+     * The outer rows may get copied. The copy leaves out rows that never reach the subquery, so that {@code CASE WHEN n <> 0
+     * THEN (SELECT x / n ...)} cannot fail. For a subquery that cannot fail anyway, only the cheap guards are applied.
+     */
+    private Decorrelator decorrelator(BitSet needed, boolean fragile) {
+        BitSet gained = gained();
+        Guards applied = fragile
+                ? guards
+                : new Guards(Lists.filter(
+                        guards.conditions(), guard -> !Terms.reads(guard, gained) && !Terms.isFragile(guard)));
+        return new Decorrelator(workspace, applied.filter(outerRows(needed, applied)));
+    }
+
+    /**
+     * The rows from before any subquery was joined are cheaper, and nearly always do. But a guard that can fail may count on
+     * an earlier subquery to have dropped some.
+     */
+    private Node outerRows(BitSet needed, Guards applied) {
+        BitSet gained = gained();
+        boolean baseWillDo = !gained.intersects(needed)
+                && applied.conditions().stream()
+                        .noneMatch(guard -> Terms.reads(guard, gained) || Terms.isFragile(guard));
+        return baseWillDo ? base : node;
+    }
+
+    private BitSet gained() {
+        BitSet gained = Terms.variables(node.columns());
+        gained.andNot(Terms.variables(base.columns()));
+        return gained;
+    }
+
+    /** Strips what cannot change whether there is a row. */
+    private static Node presence(Node rows) {
+        return switch (rows) {
+            case Node.Project project -> presence(project.input());
+            case Node.Sort sort when keepsARow(sort) -> presence(sort.input());
+            default -> rows;
+        };
+    }
+
+    private static boolean keepsARow(Node.Sort sort) {
+        return sort.offset().equals(Node.NO_LIMIT)
+                && Exprs.withoutWidening(sort.limit()) instanceof Expr.Literal limit
+                && (limit.value() == null || (Long) limit.value() > 0);
+    }
+}

@@ -1,0 +1,120 @@
+package io.cutline.plan.algebra;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.typing.Instants;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The variables of one statement, and its subqueries. Until it is joined, a subquery is a variable in an expression. */
+public final class Workspace {
+    private static final int MAX_VARIABLES = 200_000;
+
+    private final Map<Integer, Subquery> subqueries = new HashMap<>();
+    private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
+    private final Instants instants = new Instants();
+    private int variables;
+
+    public Instants instants() {
+        return instants;
+    }
+
+    public Ref fresh(Type type) {
+        if (variables == MAX_VARIABLES) {
+            throw ErrorCode.TOO_COMPLEX.error("the statement computes more than ", MAX_VARIABLES, " columns");
+        }
+        return new Ref(variables++, type);
+    }
+
+    /** A variable to hold this value. */
+    public Ref fresh(Expr value) {
+        return instants.define(fresh(value.type()), List.of(value));
+    }
+
+    public List<Ref> fresh(List<? extends Expr> like) {
+        return Lists.map(like, this::fresh);
+    }
+
+    /** Computes these values, each into a new variable. */
+    public Node.Project project(Node input, List<? extends Expr> values) {
+        return new Node.Project(input, fresh(values), List.copyOf(values));
+    }
+
+    /** The variable that stands for this subquery's value: the same one each time. */
+    public Ref standIn(Subquery subquery) {
+        Type type = subquery instanceof Subquery.Scalar(Node rows)
+                ? rows.columns().getFirst().type()
+                : Type.BOOLEAN;
+        for (Map.Entry<Integer, Subquery> known : subqueries.entrySet()) {
+            if (known.getValue().equals(subquery)) {
+                return new Ref(known.getKey(), type);
+            }
+        }
+        Ref variable = fresh(type);
+        subqueries.put(variable.index(), subquery);
+        return instants.define(variable, subquery.rows().columns());
+    }
+
+    public Optional<Subquery> subquery(Expr expr) {
+        return expr instanceof Ref ref ? Optional.ofNullable(subqueries.get(ref.index())) : Optional.empty();
+    }
+
+    public boolean hasSubquery(Expr expr) {
+        return Exprs.anyMatch(expr, node -> subquery(node).isPresent());
+    }
+
+    /** The variables that these read, by way of their subqueries too. */
+    public BitSet reads(List<? extends Expr> exprs) {
+        BitSet direct = Terms.variables(exprs);
+        BitSet all = (BitSet) direct.clone();
+        direct.stream()
+                .filter(subqueries::containsKey)
+                .mapToObj(subqueries::get)
+                .forEach(subquery -> {
+                    all.or(reads(subquery.rows()));
+                    if (subquery instanceof Subquery.Any any) {
+                        all.or(reads(Lists.concat(any.comparisons(), List.of(any.outerNull()))));
+                    }
+                });
+        return all;
+    }
+
+    /** Whether any expression in a tree is {@linkplain Terms#isFragile fragile}. */
+    boolean isFragile(Node node) {
+        Boolean known = fragile.get(node);
+        if (known == null) {
+            known = node.expressions().stream().anyMatch(Terms::isFragile)
+                    || node.inputs().stream().anyMatch(this::isFragile);
+            fragile.put(node, known);
+        }
+        return known;
+    }
+
+    /** Says that a tree reads these variables from its own copy of the outer rows, and so is not correlated by them. */
+    void noteCopy(Node node, BitSet outerVariables) {
+        BitSet others = (BitSet) reads(node).clone();
+        others.andNot(outerVariables);
+        reads.put(node, others);
+    }
+
+    /** The variables that a tree reads, its own among them. The caller must not change the set. */
+    BitSet reads(Node node) {
+        BitSet known = reads.get(node);
+        if (known == null) {
+            known = Terms.variables(node.expressions());
+            for (Node input : node.inputs()) {
+                known.or(reads(input));
+            }
+            reads.put(node, known);
+        }
+        return known;
+    }
+}

@@ -1,0 +1,136 @@
+package io.cutline.plan.logical;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.wire.Tag;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A query as relational algebra. Columns are known by position.
+ *
+ * <p>Filters are already pushed down and unused columns trimmed. The plan says nothing of which side drives a join, or
+ * where an operator runs: the engine decides that from live counts, so one plan serves every run of a statement.
+ */
+public sealed interface Plan {
+    List<Type> types();
+
+    /** The rows of an index that pass {@code filter}. The filter and {@code output} refer to {@code columns}. */
+    @Tag(0)
+    record Scan(String index, List<Column> columns, Expr filter, List<Integer> output) implements Plan {
+        @Override
+        public List<Type> types() {
+            return output.stream().map(column -> columns.get(column).type()).toList();
+        }
+    }
+
+    /** Rows of expressions that refer to no column. */
+    @Tag(1)
+    record Values(List<Type> types, List<List<Expr>> rows) implements Plan {}
+
+    @Tag(2)
+    record Filter(Plan input, Expr condition) implements Plan {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    @Tag(3)
+    record Project(Plan input, List<Expr> columns) implements Plan {
+        @Override
+        public List<Type> types() {
+            return columns.stream().map(Expr::type).toList();
+        }
+    }
+
+    /** Two rows match if all keys are equal and {@code residual}, over the left's columns and then the right's, is true. */
+    @Tag(4)
+    record Join(Kind kind, Plan left, Plan right, List<Key> keys, Expr residual) implements Plan {
+        public enum Kind {
+            @Tag(0)
+            INNER,
+            @Tag(1)
+            LEFT,
+            @Tag(2)
+            FULL,
+            /** Left rows that have a match. */
+            @Tag(3)
+            SEMI,
+            /** Left rows that have none. */
+            @Tag(4)
+            ANTI
+        }
+
+        /** A column of each side, both of one type. NULL equals NULL only if {@code nullsMatch}. */
+        public record Key(int left, int right, boolean nullsMatch) {}
+
+        @Override
+        public List<Type> types() {
+            return kind == Kind.SEMI || kind == Kind.ANTI
+                    ? left.types()
+                    : Stream.concat(left.types().stream(), right.types().stream())
+                            .toList();
+        }
+    }
+
+    /** The group's columns, then the aggregates. With no group columns it gives one row, even of no input. */
+    @Tag(5)
+    record Aggregate(Plan input, List<Integer> groupBy, List<AggregateCall> calls) implements Plan {
+        @Override
+        public List<Type> types() {
+            return Stream.concat(
+                            groupBy.stream().map(input.types()::get),
+                            calls.stream().map(AggregateCall::type))
+                    .toList();
+        }
+    }
+
+    /** ORDER BY, OFFSET and LIMIT, each optional. The last two are BIGINT and refer to no column; NULL means none. */
+    @Tag(6)
+    record Sort(Plan input, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    /** As {@link Sort}, within each group of rows. NULLs group together, and the output is in no order. */
+    @Tag(7)
+    record GroupLimit(Plan input, List<Integer> groupBy, List<SortKey> keys, Expr offset, Expr limit) implements Plan {
+        @Override
+        public List<Type> types() {
+            return input.types();
+        }
+    }
+
+    /**
+     * The top of a plan that has parts of its own. Each part runs at most once, and may read those before it in its list.
+     *
+     * @param subqueries each gives one row, for {@code Expr.Subresult}s anywhere in the plan, and reads no shared plan
+     * @param shared what {@link Shared} refers to
+     */
+    @Tag(8)
+    record With(List<Plan> subqueries, List<Plan> shared, Plan body) implements Plan {
+        @Override
+        public List<Type> types() {
+            return body.types();
+        }
+    }
+
+    /** The rows of the plan at this position in the {@link With}. Every occurrence gives the same rows. */
+    @Tag(9)
+    record Shared(int id, List<Type> types) implements Plan {}
+
+    /** Inputs of the same types, one after another. */
+    @Tag(10)
+    record UnionAll(List<Plan> inputs) implements Plan {
+        @Override
+        public List<Type> types() {
+            return inputs.getFirst().types();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package io.cutline.plan.physical;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.data.VectorBuilder;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Folding;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What differs between runs of one plan.
+ *
+ * @param subresults gives the value of a subquery. For EXPLAIN, which runs nothing, it gives back its argument
+ * @param memory is charged for the values that are computed here
+ */
+public record Binding(
+        List<Expr.Literal> params, long nowMicros, Function<Expr.Subresult, Expr> subresults, MemoryAccount memory) {
+    public Binding(List<Expr.Literal> params, long nowMicros) {
+        this(params, nowMicros, unknown -> unknown, MemoryAccount.small());
+    }
+
+    public Expr bind(Expr expr) {
+        return Exprs.rewrite(
+                Exprs.bind(expr, params, nowMicros),
+                node -> node instanceof Expr.Subresult result ? subresults.apply(result) : Folding.foldRoot(node));
+    }
+
+    /** The scan without the conditions that await a subquery. */
+    ScanSpec bindKnown(Plan.Scan scan) {
+        List<Expr> known = Exprs.conjuncts(bind(scan.filter())).stream()
+                .filter(condition -> !Exprs.anyMatch(condition, Expr.Subresult.class::isInstance))
+                .toList();
+        return new ScanSpec(scan.columns(), Exprs.and(known), List.of(), scan.output());
+    }
+
+    ScanSpec bind(Plan.Scan scan) {
+        return new ScanSpec(scan.columns(), bind(scan.filter()), List.of(), scan.output());
+    }
+
+    Batch bind(Plan.Values values) {
+        List<Vector> columns = new ArrayList<>();
+        for (Type type : values.types()) {
+            VectorBuilder column = new VectorBuilder(type, values.rows().size());
+            values.rows().forEach(row -> column.add(valueOf(row.get(columns.size()))));
+            columns.add(column.build());
+        }
+        return new Batch(values.rows().size(), columns);
+    }
+
+    public Step.Limit bind(Expr offset, Expr limit) {
+        return new Step.Limit(
+                count(offset, 0, ErrorCode.NEGATIVE_OFFSET, "OFFSET"),
+                count(limit, Step.ALL, ErrorCode.NEGATIVE_LIMIT, "LIMIT"));
+    }
+
+    private long count(Expr expr, long ifNull, ErrorCode ifNegative, String clause) {
+        long count = valueOf(expr) instanceof Long value ? value : ifNull;
+        if (count < 0) {
+            throw ifNegative.error(clause, " must not be negative");
+        }
+        return count;
+    }
+
+    private Object valueOf(Expr constant) {
+        Expr bound = bind(constant);
+        return bound instanceof Expr.Literal literal
+                ? literal.value()
+                : Evaluator.compile(bound)
+                        .evaluate(new Batch(1, List.of()), memory)
+                        .get(0);
+    }
+}

@@ -1,0 +1,310 @@
+package io.cutline.plan.rewrite;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.SortKey;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Node;
+import io.cutline.plan.algebra.Terms;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.logical.Plan.Join.Kind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.ToIntFunction;
+
+/**
+ * Turns algebra into a plan, and variables into positions, in one pass from the top. Each condition is carried down as far
+ * as it keeps its meaning, which is usually into a scan.
+ *
+ * <p>Conditions keep their order, inner ones first, since one may guard the next against a division by zero.
+ */
+final class PredicatePushdown {
+    /** The engine and the wire codec recurse over plans and expressions on ordinary stacks. */
+    private static final int MAX_DEPTH = 300;
+
+    /** Inlining a column copies its expression for each use, so that nested projections could double at every level. */
+    private static final int MAX_GROWTH_BY_INLINING = 100;
+
+    /** A plan, which variable each of its columns holds, and how many operators deep it is. */
+    private record Planned(Plan plan, Layout layout, int depth) {
+        Planned {
+            requireShallow(depth);
+        }
+
+        Planned under(Plan operator, List<Ref> columns) {
+            return new Planned(operator, new Layout(columns), depth + 1);
+        }
+
+        Planned under(Plan operator) {
+            return new Planned(operator, layout, depth + 1);
+        }
+    }
+
+    /** An input of a join. It is planned once it is known which conditions it can take. */
+    private record Input(BitSet variables, Function<List<Expr>, Planned> where) {}
+
+    private final Sharing sharing;
+    private final Function<Node, Plan> reference;
+    private final ToIntFunction<Node> subqueryNumber;
+
+    /**
+     * @param reference gives what stands for a shared subtree
+     * @param subqueryNumber numbers a constant subtree
+     */
+    PredicatePushdown(Sharing sharing, Function<Node, Plan> reference, ToIntFunction<Node> subqueryNumber) {
+        this.sharing = sharing;
+        this.reference = reference;
+        this.subqueryNumber = subqueryNumber;
+    }
+
+    /** Plans this node itself, even if it is shared. */
+    Plan root(Node node) {
+        return inOrder(operator(node, List.of()), node).plan();
+    }
+
+    /** The rows of the node that meet all the conditions. */
+    private Planned plan(Node node, List<Expr> conditions) {
+        return sharing.isShared(node) ? leaf(node, reference.apply(node), conditions) : operator(node, conditions);
+    }
+
+    private Planned operator(Node node, List<Expr> conditions) {
+        return switch (node) {
+            case Node.Scan scan -> {
+                List<Integer> all = Trimmer.first(scan.fields().size());
+                Layout layout = new Layout(scan.columns());
+                Expr filter = byPosition(Exprs.and(conditions), layout);
+                yield new Planned(new Plan.Scan(scan.index(), scan.fields(), filter, all), layout, 0);
+            }
+            case Node.Values values ->
+                leaf(values, new Plan.Values(Lists.map(values.columns(), Ref::type), values.rows()), conditions);
+            case Node.Filter _ -> product(Product.of(node, sharing), conditions);
+            case Node.Join join when join.kind() == Kind.INNER -> product(Product.of(node, sharing), conditions);
+            case Node.Join join ->
+                join(
+                        join.kind(),
+                        input(join.left()),
+                        input(join.right()),
+                        Exprs.conjuncts(Conditions.factored(join.condition())),
+                        conditions);
+            case Node.Project project ->
+                project(below -> plan(project.input(), below), project.values(), project.columns(), conditions);
+            case Node.Aggregate aggregate -> aggregate(aggregate, conditions);
+            case Node.Sort sort -> sort(sort, conditions);
+            case Node.Union union -> union(union, conditions);
+        };
+    }
+
+    private Input input(Node node) {
+        return new Input(Terms.variables(node.columns()), conditions -> plan(node, conditions));
+    }
+
+    private static Planned leaf(Node node, Plan plan, List<Expr> conditions) {
+        return filter(new Planned(plan, new Layout(node.columns()), 0), conditions);
+    }
+
+    private static Planned filter(Planned input, List<Expr> conditions) {
+        return conditions.isEmpty()
+                ? input
+                : input.under(new Plan.Filter(input.plan(), byPosition(Exprs.and(conditions), input.layout())));
+    }
+
+    private Planned product(Product product, List<Expr> above) {
+        Input joined = product.inJoinOrder().stream()
+                .map(this::input)
+                .reduce(PredicatePushdown::crossJoin)
+                .orElseThrow();
+        List<Expr> conditions = Lists.concat(product.conditions(), above);
+        if (product.constants().isEmpty()) {
+            return joined.where().apply(conditions);
+        }
+        // As constants, the results of subqueries sink into the scans with the conditions that read them.
+        List<Ref> columns = new ArrayList<>();
+        product.inputs().forEach(input -> columns.addAll(input.columns()));
+        List<Expr> values = new ArrayList<>(columns);
+        for (Node subquery : product.constants()) {
+            int number = subqueryNumber.applyAsInt(subquery);
+            for (int i = 0; i < subquery.columns().size(); i++) {
+                columns.add(subquery.columns().get(i));
+                values.add(new Expr.Subresult(number, i, columns.getLast().type()));
+            }
+        }
+        return project(joined.where(), values, columns, conditions);
+    }
+
+    private static Input crossJoin(Input left, Input right) {
+        BitSet both = (BitSet) left.variables().clone();
+        both.or(right.variables());
+        return new Input(both, conditions -> join(Kind.INNER, left, right, List.of(), conditions));
+    }
+
+    /**
+     * @param on decides which rows match
+     * @param above filters the join's result, rows that an outer join has padded with NULLs included
+     */
+    private static Planned join(Kind kind, Input left, Input right, List<Expr> on, List<Expr> above) {
+        // If no padded row can pass the conditions above, the join need not make any.
+        if (kind == Kind.FULL && Conditions.rejectNulls(above, left.variables())) {
+            return join(Kind.LEFT, left, right, on, above);
+        } else if (kind == Kind.FULL && Conditions.rejectNulls(above, right.variables())) {
+            return join(Kind.LEFT, right, left, on, above);
+        } else if (kind == Kind.LEFT && Conditions.rejectNulls(above, right.variables())) {
+            return join(Kind.INNER, left, right, on, above);
+        }
+        List<Expr> toLeft = new ArrayList<>();
+        List<Expr> toRight = new ArrayList<>();
+        List<Expr> matching = new ArrayList<>();
+        List<Expr> after = new ArrayList<>();
+        boolean dropsUnmatchedLeft = kind == Kind.INNER || kind == Kind.SEMI;
+        for (Expr condition : kind == Kind.INNER ? Lists.concat(on, above) : on) {
+            if (dropsUnmatchedLeft && !Terms.reads(condition, right.variables())) {
+                toLeft.add(condition);
+            } else if (kind != Kind.FULL && !Terms.reads(condition, left.variables())) {
+                toRight.add(condition);
+            } else {
+                matching.add(condition);
+            }
+        }
+        if (kind != Kind.INNER) {
+            for (Expr condition : above) {
+                (kind == Kind.FULL || Terms.reads(condition, right.variables()) ? after : toLeft).add(condition);
+            }
+        }
+        return filter(hashJoin(kind, left.where().apply(toLeft), right.where().apply(toRight), matching), after);
+    }
+
+    private static Planned hashJoin(Kind kind, Planned left, Planned right, List<Expr> conditions) {
+        Layout both =
+                new Layout(Lists.concat(left.layout().columns(), right.layout().columns()));
+        return new Planned(
+                JoinKeys.join(kind, left.plan(), right.plan(), byPosition(Exprs.and(conditions), both)),
+                kind == Kind.SEMI || kind == Kind.ANTI ? left.layout() : both,
+                1 + Math.max(left.depth(), right.depth()));
+    }
+
+    private static Planned project(
+            Function<List<Expr>, Planned> input, List<Expr> values, List<Ref> columns, List<Expr> conditions) {
+        Layout output = new Layout(columns);
+        return inline(Lists.map(conditions, condition -> Exprs.remap(condition, output::position)), values)
+                .map(below -> project(input.apply(Exprs.conjuncts(Exprs.and(below))), values, columns))
+                .orElseGet(() -> filter(project(input.apply(List.of()), values, columns), conditions));
+    }
+
+    private static Planned project(Planned input, List<? extends Expr> values, List<Ref> columns) {
+        List<Expr> computed = Lists.map(values, value -> byPosition(value, input.layout()));
+        if (input.plan() instanceof Plan.Project inner) {
+            Optional<List<Expr>> merged = inline(computed, inner.columns());
+            if (merged.isPresent()) {
+                return new Planned(new Plan.Project(inner.input(), merged.get()), new Layout(columns), input.depth());
+            }
+        }
+        return input.under(new Plan.Project(input.plan(), computed), columns);
+    }
+
+    /** The expressions with each column replaced by the value at its position, unless they would grow too much. */
+    private static Optional<List<Expr>> inline(List<Expr> exprs, List<Expr> values) {
+        long[] sizes = values.stream().mapToLong(value -> size(value, _ -> 1)).toArray();
+        long allowed = MAX_GROWTH_BY_INLINING + Arrays.stream(sizes).sum();
+        for (Expr expr : exprs) {
+            allowed -= size(expr, column -> sizes[column]) - size(expr, _ -> 1);
+        }
+        return allowed < 0
+                ? Optional.empty()
+                : Optional.of(Lists.map(exprs, expr -> shallow(Exprs.substitute(expr, values))));
+    }
+
+    private static long size(Expr expr, IntToLongFunction sizeOfColumn) {
+        return switch (expr) {
+            case Ref ref -> sizeOfColumn.applyAsLong(ref.index());
+            case Expr.Call call ->
+                1
+                        + call.args().stream()
+                                .mapToLong(arg -> size(arg, sizeOfColumn))
+                                .sum();
+            default -> 1;
+        };
+    }
+
+    /** A condition on the group's columns alone keeps or drops whole groups. But a total has its row even of no input. */
+    private Planned aggregate(Node.Aggregate aggregate, List<Expr> conditions) {
+        BitSet results = Terms.variables(aggregate.results());
+        List<Expr> before = new ArrayList<>();
+        List<Expr> after = new ArrayList<>();
+        for (Expr condition : conditions) {
+            (aggregate.groupBy().isEmpty() || Terms.reads(condition, results) ? after : before).add(condition);
+        }
+        Planned input = plan(aggregate.input(), before);
+        List<Integer> groups = input.layout().positions(aggregate.groupBy()).stream()
+                .distinct()
+                .sorted()
+                .toList();
+        Plan plan = new Plan.Aggregate(
+                input.plan(), groups, Lists.map(aggregate.calls(), call -> call.moved(input.layout()::position)));
+        return filter(
+                input.under(plan, Lists.concat(Lists.map(groups, input.layout().columns()::get), aggregate.results())),
+                after);
+    }
+
+    /** No condition passes a LIMIT or an OFFSET, since it would change which rows they count. */
+    private Planned sort(Node.Sort sort, List<Expr> conditions) {
+        Planned input = plan(sort.input(), sort.dropsRows() ? List.of() : conditions);
+        List<SortKey> keys = Layout.move(sort.keys(), input.layout()::position);
+        Planned sorted;
+        if (!sort.partition().isEmpty()) {
+            List<Integer> groups = input.layout().positions(sort.partition());
+            sorted = input.under(new Plan.GroupLimit(input.plan(), groups, keys, sort.offset(), sort.limit()));
+        } else if (sort.dropsRows() || !keys.isEmpty()) {
+            sorted = input.under(new Plan.Sort(input.plan(), keys, sort.offset(), sort.limit()));
+        } else {
+            sorted = input;
+        }
+        return sort.dropsRows() ? filter(sorted, conditions) : sorted;
+    }
+
+    private Planned union(Node.Union union, List<Expr> conditions) {
+        List<Planned> arms = Lists.map(union.arms(), arm -> {
+            List<Expr> its = Lists.map(conditions, each -> Terms.replace(each, union.columns(), arm.columns()));
+            return inOrder(plan(arm, its), arm);
+        });
+        return new Planned(
+                arms.size() == 1 ? arms.getFirst().plan() : new Plan.UnionAll(Lists.map(arms, Planned::plan)),
+                new Layout(union.columns()),
+                1 + arms.stream().mapToInt(Planned::depth).max().orElseThrow());
+    }
+
+    /** The columns of a planned node, in the node's own order. */
+    private static Planned inOrder(Planned rows, Node node) {
+        return rows.layout().columns().equals(node.columns()) ? rows : project(rows, node.columns(), node.columns());
+    }
+
+    private static Expr byPosition(Expr overVariables, Layout layout) {
+        return shallow(Exprs.remap(overVariables, layout::position));
+    }
+
+    private static Expr shallow(Expr expr) {
+        requireShallow(depth(expr));
+        return expr;
+    }
+
+    private static int depth(Expr expr) {
+        return expr instanceof Expr.Call call
+                ? 1
+                        + call.args().stream()
+                                .mapToInt(PredicatePushdown::depth)
+                                .max()
+                                .orElse(0)
+                : 0;
+    }
+
+    private static void requireShallow(int depth) {
+        if (depth > MAX_DEPTH) {
+            throw ErrorCode.TOO_COMPLEX.error("the plan nests more than ", MAX_DEPTH, " levels deep");
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package io.cutline.plan.rewrite;
+
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.AggregateCall;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Expr.Ref;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.SortKey;
+import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.logical.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Drops the columns that nothing reads, and the projections that only move columns. */
+final class Trimmer {
+    /** A plan that has the wanted columns of another, and where each of those went. It may have more. */
+    private record Trimmed(Plan plan, Map<Integer, Integer> positions) {
+        /** The plan gives just these of the old columns, in this order. */
+        Trimmed(Plan plan, List<Integer> kept) {
+            this(plan, positionsOf(kept));
+        }
+
+        int at(int old) {
+            return positions.get(old);
+        }
+
+        Expr move(Expr expr) {
+            return Exprs.remap(expr, this::at);
+        }
+
+        Trimmed under(Plan operator) {
+            return new Trimmed(operator, positions);
+        }
+    }
+
+    private Trimmer() {}
+
+    static Plan trim(Plan plan) {
+        return exactly(plan, first(plan.types().size()));
+    }
+
+    static List<Integer> first(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    /** These columns of a plan, in this order. */
+    static Plan pick(Plan plan, List<Integer> columns) {
+        List<Type> types = plan.types();
+        if (columns.equals(first(types.size()))) {
+            return plan;
+        }
+        return plan instanceof Plan.Project project
+                ? new Plan.Project(project.input(), Lists.map(columns, project.columns()::get))
+                : new Plan.Project(plan, Lists.map(columns, column -> new Ref(column, types.get(column))));
+    }
+
+    private static Plan exactly(Plan plan, List<Integer> columns) {
+        Trimmed trimmed = trim(plan, columns);
+        return pick(trimmed.plan(), Lists.map(columns, trimmed::at));
+    }
+
+    /** The wanted columns may repeat. Where it costs nothing, they come out in the order asked for. */
+    private static Trimmed trim(Plan plan, List<Integer> columns) {
+        List<Integer> wanted = columns.stream().distinct().toList();
+        return switch (plan) {
+            case Plan.Scan scan -> {
+                List<Integer> read =
+                        plus(wanted, List.of(scan.filter())).stream().distinct().toList();
+                Expr filter = Exprs.remap(scan.filter(), positionsOf(read)::get);
+                yield new Trimmed(
+                        new Plan.Scan(scan.index(), Lists.map(read, scan.columns()::get), filter, first(wanted.size())),
+                        wanted);
+            }
+            case Plan.Values values ->
+                new Trimmed(
+                        new Plan.Values(
+                                Lists.map(wanted, values.types()::get),
+                                Lists.map(values.rows(), row -> Lists.map(wanted, row::get))),
+                        wanted);
+            case Plan.Filter filter -> {
+                Trimmed input = trim(filter.input(), plus(wanted, List.of(filter.condition())));
+                yield input.under(new Plan.Filter(input.plan(), input.move(filter.condition())));
+            }
+            case Plan.Project project -> project(project, wanted);
+            case Plan.Join join -> join(join, wanted);
+            case Plan.Aggregate aggregate -> aggregate(aggregate, wanted);
+            case Plan.Sort sort -> {
+                Trimmed input = trim(sort.input(), Lists.concat(wanted, Lists.map(sort.keys(), SortKey::column)));
+                yield input.under(
+                        new Plan.Sort(input.plan(), Layout.move(sort.keys(), input::at), sort.offset(), sort.limit()));
+            }
+            case Plan.GroupLimit limit -> groupLimit(limit, wanted);
+            case Plan.UnionAll union ->
+                new Trimmed(new Plan.UnionAll(Lists.map(union.inputs(), arm -> exactly(arm, wanted))), wanted);
+            // Its other uses may want other columns.
+            case Plan.Shared shared -> new Trimmed(shared, first(shared.types().size()));
+            case Plan.With _ -> throw new IllegalArgumentException("each part is trimmed by itself");
+        };
+    }
+
+    private static Trimmed project(Plan.Project project, List<Integer> wanted) {
+        List<Expr> values = Lists.map(wanted, project.columns()::get);
+        Trimmed input = trim(project.input(), plus(List.of(), values));
+        if (!values.stream().allMatch(Ref.class::isInstance)) {
+            return new Trimmed(new Plan.Project(input.plan(), Lists.map(values, input::move)), wanted);
+        }
+        Map<Integer, Integer> positions = new HashMap<>();
+        wanted.forEach(column ->
+                positions.put(column, input.at(((Ref) project.columns().get(column)).index())));
+        return new Trimmed(input.plan(), positions);
+    }
+
+    private static Trimmed join(Plan.Join join, List<Integer> wanted) {
+        int leftWidth = join.left().types().size();
+        List<Integer> read = plus(wanted, List.of(join.residual()));
+        Trimmed left = trim(
+                join.left(),
+                Lists.concat(Lists.map(join.keys(), Plan.Join.Key::left), Lists.filter(read, c -> c < leftWidth)));
+        Trimmed right = trim(
+                join.right(),
+                Lists.concat(
+                        Lists.map(join.keys(), Plan.Join.Key::right),
+                        Lists.map(Lists.filter(read, c -> c >= leftWidth), c -> c - leftWidth)));
+        int newLeftWidth = left.plan().types().size();
+        Map<Integer, Integer> positions = new HashMap<>();
+        read.forEach(c -> positions.put(c, c < leftWidth ? left.at(c) : newLeftWidth + right.at(c - leftWidth)));
+        List<Plan.Join.Key> keys = Lists.map(
+                join.keys(), key -> new Plan.Join.Key(left.at(key.left()), right.at(key.right()), key.nullsMatch()));
+        return new Trimmed(
+                new Plan.Join(
+                        join.kind(), left.plan(), right.plan(), keys, Exprs.remap(join.residual(), positions::get)),
+                positions);
+    }
+
+    private static Trimmed aggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
+        int groups = aggregate.groupBy().size();
+        List<Integer> results =
+                wanted.stream().filter(column -> column >= groups).sorted().toList();
+        if (groups == 0 && results.isEmpty()) {
+            return new Trimmed(new Plan.Values(List.of(), List.of(List.of())), results);
+        }
+        List<AggregateCall> calls =
+                Lists.map(results, column -> aggregate.calls().get(column - groups));
+        List<Integer> read = new ArrayList<>(aggregate.groupBy());
+        calls.forEach(call -> read.addAll(call.columns()));
+        Trimmed input = trim(aggregate.input(), read);
+        return new Trimmed(
+                new Plan.Aggregate(
+                        input.plan(),
+                        Lists.map(aggregate.groupBy(), input::at),
+                        Lists.map(calls, call -> call.moved(input::at))),
+                Lists.concat(first(groups), results));
+    }
+
+    private static Trimmed groupLimit(Plan.GroupLimit limit, List<Integer> wanted) {
+        List<Integer> read = Lists.concat(limit.groupBy(), Lists.map(limit.keys(), SortKey::column));
+        Trimmed input = trim(limit.input(), Lists.concat(wanted, read));
+        return input.under(new Plan.GroupLimit(
+                input.plan(),
+                Lists.map(limit.groupBy(), input::at),
+                Layout.move(limit.keys(), input::at),
+                limit.offset(),
+                limit.limit()));
+    }
+
+    /** These columns, then those that the expressions read. */
+    private static List<Integer> plus(List<Integer> columns, List<Expr> exprs) {
+        List<Integer> all = new ArrayList<>(columns);
+        exprs.forEach(expr -> Exprs.columns(expr).stream().forEach(all::add));
+        return all;
+    }
+
+    private static Map<Integer, Integer> positionsOf(List<Integer> columns) {
+        Map<Integer, Integer> positions = new HashMap<>();
+        columns.forEach(column -> positions.put(column, positions.size()));
+        return positions;
+    }
+}

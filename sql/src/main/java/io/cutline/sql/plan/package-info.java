@@ -1,2 +1,0 @@
-/** From algebra to a logical plan: joins are lined up, conditions are pushed down, and unused columns are trimmed. */
-package io.cutline.sql.plan;

@@ -1,0 +1,31 @@
+package io.cutline.tools;
+
+import io.cutline.tools.files.BackupCommand;
+import io.cutline.tools.files.LoadCommand;
+import io.cutline.tools.files.RestoreCommand;
+import io.cutline.tools.util.Commands;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that {@code bin/cutline} hands to this module. */
+@Command(
+        name = "cutline",
+        scope = CommandLine.ScopeType.INHERIT,
+        showDefaultValues = true,
+        sortOptions = false,
+        subcommands = {LoadCommand.class, BackupCommand.class, RestoreCommand.class})
+public final class Main {
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            scope = CommandLine.ScopeType.INHERIT,
+            description = "Shows this help.")
+    boolean help;
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        Commands.runAndExit(new CommandLine(new Main()), arguments);
+    }
+}

@@ -1,0 +1,86 @@
+package io.cutline.tools.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.UncheckedIOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Sends bulks to the nodes in turn, each once, and sorts out what became of each write. Thread-safe. */
+public final class BulkClient {
+    private final Router router;
+    private final Duration timeout;
+    private final AtomicInteger turn = new AtomicInteger();
+
+    /** What became of one write. */
+    public sealed interface Outcome {
+        record Applied(int shard, long seqNo) implements Outcome {}
+
+        /** A delete that found nothing to delete. */
+        record Absent() implements Outcome {}
+
+        /** Certainly not applied. */
+        record Refused(int status, String reason) implements Outcome {}
+
+        record Unknown(String reason) implements Outcome {}
+    }
+
+    /** @param outcomes in the order of the writes */
+    public record Reply(int node, List<Outcome> outcomes) {}
+
+    public BulkClient(Router router, Duration timeout) {
+        this.router = router;
+        this.timeout = timeout;
+    }
+
+    /** @param writes how many actions the NDJSON holds */
+    public Reply send(String body, int writes) {
+        int client = turn.getAndIncrement() & Integer.MAX_VALUE;
+        for (int attempt = 1; ; attempt++) {
+            int node = router.choose(client);
+            try {
+                return new Reply(
+                        node,
+                        outcomes(router.node(node).rest().withTimeout(timeout).bulk(body), writes));
+            } catch (UncheckedIOException e) {
+                router.suspect(node);
+                // Only a bulk that never left may go to another node.
+                if (!(e.getCause() instanceof ConnectException)) {
+                    return new Reply(node, Collections.nCopies(writes, new Outcome.Unknown(e.getMessage())));
+                }
+                if (attempt == router.nodes().size()) {
+                    return new Reply(node, Collections.nCopies(writes, new Outcome.Refused(0, "no node listens")));
+                }
+            }
+        }
+    }
+
+    private static List<Outcome> outcomes(RestClient.Response response, int writes) {
+        if (!response.ok()) {
+            return Collections.nCopies(writes, failure(response.status(), response.body()));
+        }
+        JsonNode items = response.json().required("items");
+        if (items.size() != writes) {
+            throw new IllegalStateException("a bulk of %d got %d results".formatted(writes, items.size()));
+        }
+        return items.valueStream().map(item -> outcome(item.elements().next())).toList();
+    }
+
+    private static Outcome outcome(JsonNode item) {
+        int status = item.required("status").asInt();
+        if (status / 100 == 2) {
+            return new Outcome.Applied(
+                    item.required("_shard").asInt(), item.required("_seq_no").asLong());
+        }
+        return item.path("result").asText().equals("not_found")
+                ? new Outcome.Absent()
+                : failure(status, item.path("error").toString());
+    }
+
+    private static Outcome failure(int status, String body) {
+        String reason = "HTTP " + status + " " + body;
+        return status / 100 == 4 ? new Outcome.Refused(status, reason) : new Outcome.Unknown(reason);
+    }
+}

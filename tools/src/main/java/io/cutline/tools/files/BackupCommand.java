@@ -1,0 +1,82 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code cutline backup}. */
+@Command(
+        name = "backup",
+        description =
+                "Copies indices to a new folder, all at one cut, which holds every write acknowledged before it began.")
+public final class BackupCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "DIR", description = "The folder to make.")
+    Path dir;
+
+    @Parameters(index = "1..*", arity = "1..*", paramLabel = "INDEX", description = "The indices to copy.")
+    Set<String> names;
+
+    @Mixin
+    NodeOptions options;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Map<String, RemoteIndex.Description> described = new HashMap<>();
+        Map<String, List<String>> columns = new LinkedHashMap<>();
+        try (BackupWriter writer = new BackupWriter(dir);
+                CutReader reader = new CutReader(options.node())) {
+            for (String name : names) {
+                described.put(name, describe(name));
+                columns.put(
+                        name,
+                        reader.columns(name).stream()
+                                .filter(described.get(name).types()::containsKey)
+                                .toList());
+            }
+            String taken = Instant.now().toString();
+            Map<String, Fingerprint> contents = reader.read(columns, writer::add);
+            List<Manifest.Index> indices = names.stream()
+                    .map(name -> entry(
+                            name, described.get(name), columns.get(name), writer.widthsOf(name), contents.get(name)))
+                    .toList();
+            writer.finish(new Manifest(Manifest.FORMAT, taken, reader.cut(), indices));
+            indices.forEach(index -> System.out.printf(
+                    "%s: %,d documents%n", index.name(), index.contents().documents()));
+        }
+        System.out.println("Backed up to " + dir);
+        return 0;
+    }
+
+    private Manifest.Index entry(
+            String name,
+            RemoteIndex.Description before,
+            List<String> columns,
+            List<Integer> widths,
+            Fingerprint contents) {
+        // The settings include the index's unique id.
+        if (!describe(name).settings().equals(before.settings())) {
+            throw new IllegalStateException(name + " was replaced during the backup");
+        }
+        Map<String, String> fields = new LinkedHashMap<>();
+        columns.forEach(column -> fields.put(column, before.types().get(column)));
+        ObjectNode settings = before.settings().deepCopy();
+        return new Manifest.Index(name, settings.without("uuid"), fields, widths, contents);
+    }
+
+    private RemoteIndex.Description describe(String name) {
+        return new RemoteIndex(options.node().rest(), name)
+                .describe()
+                .orElseThrow(() -> new IllegalStateException("there is no index " + name));
+    }
+}

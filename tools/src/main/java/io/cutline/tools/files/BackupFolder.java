@@ -1,0 +1,96 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Set;
+import java.util.zip.GZIPInputStream;
+
+/**
+ * A finished backup: {@code manifest.json}, a gzipped {@code _bulk} body for each index and width, and the checksums of
+ * them all, as {@code sha256sum} writes them.
+ */
+record BackupFolder(Path dir) {
+    static final String MANIFEST = "manifest.json";
+    static final String CHECKSUMS = "SHA256SUMS";
+
+    static String fileName(String index, int width) {
+        return index + "." + width + ".ndjson.gz";
+    }
+
+    String checksumLine(String name) throws IOException {
+        return Sha256.of(dir.resolve(name)) + "  " + name;
+    }
+
+    /** Reads every file, and throws unless all are as they were written. */
+    Manifest verify() throws IOException {
+        if (!Files.exists(dir.resolve(CHECKSUMS))) {
+            throw new IOException(dir + " is not a finished backup: it has no " + CHECKSUMS);
+        }
+        Set<String> checksums = Set.copyOf(Files.readAllLines(dir.resolve(CHECKSUMS)));
+        requireIntact(MANIFEST, checksums);
+        JsonNode json = Json.parse(Files.readString(dir.resolve(MANIFEST)));
+        if (json.path("format").asInt() != Manifest.FORMAT) {
+            throw new IOException("the backup has format %s, and this version reads format %d"
+                    .formatted(json.path("format"), Manifest.FORMAT));
+        }
+        Manifest manifest = Json.MAPPER.treeToValue(json, Manifest.class);
+        for (Manifest.Index index : manifest.indices()) {
+            for (int width : index.widths()) {
+                requireIntact(fileName(index.name(), width), checksums);
+            }
+        }
+        return manifest;
+    }
+
+    private void requireIntact(String name, Set<String> checksums) throws IOException {
+        if (!checksums.contains(checksumLine(name))) {
+            throw new IOException(dir.resolve(name) + " is damaged: its checksum differs");
+        }
+    }
+
+    /** Rows are numbered by document. The sink sees each as it is read. */
+    Rows documents(String index, int width, CutReader.Sink sink) throws IOException {
+        InputStream in = new GZIPInputStream(Files.newInputStream(dir.resolve(fileName(index, width))));
+        return new Documents(new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8)), index, width, sink);
+    }
+
+    private static final class Documents implements Rows {
+        private final BufferedReader reader;
+        private final String index;
+        private final int width;
+        private final CutReader.Sink sink;
+        private long count;
+
+        Documents(BufferedReader reader, String index, int width, CutReader.Sink sink) {
+            this.reader = reader;
+            this.index = index;
+            this.width = width;
+            this.sink = sink;
+        }
+
+        @Override
+        public Optional<Row> next() throws IOException {
+            String action = reader.readLine();
+            if (action == null) {
+                return Optional.empty();
+            }
+            String id = Json.parse(action).requiredAt("/create/_id").asText();
+            String source = reader.readLine();
+            sink.accept(new CutReader.Document(index, width, id, source));
+            return Optional.of(new Row.Document(++count, id, source));
+        }
+
+        @Override
+        public void close() throws IOException {
+            reader.close();
+        }
+    }
+}

@@ -1,0 +1,144 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Cut;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Node;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
+
+/**
+ * Reads whole indices at one cut. It does so in one statement, which keeps its cut for as long as it runs, where a
+ * transaction would give it up after ten minutes.
+ */
+final class CutReader implements AutoCloseable {
+    /** What follows a backslash in COPY's text format, and what that stands for. */
+    private static final String ESCAPES = "bfnrtv\\";
+
+    private static final String ESCAPED = "\b\f\n\r\t\013\\";
+
+    private final Connection connection;
+
+    /**
+     * @param width how many of the index's fields, from the first, the document fits. It was written before the next was
+     *     mapped, and would be refused now
+     * @param source with spaces for line breaks, which JSON allows only between tokens
+     */
+    record Document(String index, int width, String id, String source) {}
+
+    interface Sink {
+        void accept(Document document) throws IOException;
+    }
+
+    CutReader(Node node) throws SQLException {
+        connection = node.connect();
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
+
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
+    /** In the order in which they were mapped, which a mapping's nested JSON does not keep. */
+    List<String> columns(String index) throws SQLException {
+        try (Statement statement = connection.createStatement();
+                ResultSet none = statement.executeQuery("SELECT _id, * FROM public." + quote(index) + " LIMIT 0")) {
+            List<String> names = new ArrayList<>();
+            for (int i = 2; i <= none.getMetaData().getColumnCount(); i++) {
+                names.add(none.getMetaData().getColumnLabel(i));
+            }
+            return names;
+        }
+    }
+
+    /** Gives every document to the sink, and returns what each index held. */
+    Map<String, Fingerprint> read(Map<String, List<String>> columnsByIndex, Sink sink)
+            throws SQLException, IOException {
+        List<String> indices = List.copyOf(columnsByIndex.keySet());
+        String query = IntStream.range(0, indices.size())
+                .mapToObj(i -> select(i, indices.get(i), columnsByIndex.get(indices.get(i))))
+                .collect(Collectors.joining(" UNION ALL "));
+        Map<String, Fingerprint> contents = new HashMap<>();
+        indices.forEach(index -> contents.put(index, Fingerprint.EMPTY));
+        // COPY gives a row at a time. Fetching a fixed number is either slow or too much for wide documents.
+        CopyOut copy = connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT");
+        for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
+            String[] row = new String(line, 0, line.length - 1, StandardCharsets.UTF_8).split("\t");
+            String source = unescape(row[3]).replace('\n', ' ').replace('\r', ' ');
+            String index = indices.get(Integer.parseInt(row[0]));
+            int width = width(columnsByIndex.get(index), row[1], source);
+            var document = new Document(index, width, unescape(row[2]), source);
+            contents.compute(document.index(), (_, before) -> before.with(document));
+            sink.accept(document);
+        }
+        return contents;
+    }
+
+    private static String unescape(String value) {
+        StringBuilder plain = new StringBuilder(value.length());
+        int from = 0;
+        for (int at = value.indexOf('\\'); at >= 0; at = value.indexOf('\\', from)) {
+            plain.append(value, from, at).append(ESCAPED.charAt(ESCAPES.indexOf(value.charAt(at + 1))));
+            from = at + 2;
+        }
+        return plain.append(value, from, value.length()).toString();
+    }
+
+    /** The cut of the last read. */
+    JsonNode cut() throws SQLException {
+        Cut cut = Cut.last(connection);
+        return Json.MAPPER.createObjectNode().put("id", cut.id()).set("seq_no", Json.parse(cut.seqNos()));
+    }
+
+    /** The second column has a character for each field: {@code t} where it is NULL. */
+    private static String select(int number, String index, List<String> columns) {
+        String nulls = columns.stream()
+                .map(column -> ", " + quote(column) + " IS NULL")
+                .collect(Collectors.joining());
+        return "SELECT %d, concat(''%s), _id, _source FROM public.%s".formatted(number, nulls, quote(index));
+    }
+
+    /** A column that is NULL though the source has something in its place did not fit. */
+    private static int width(List<String> columns, String nulls, String source) {
+        JsonNode json = nulls.indexOf('t') < 0 ? null : Json.parse(source);
+        return IntStream.range(0, columns.size())
+                .filter(i -> nulls.charAt(i) == 't' && occupies(json, columns.get(i)))
+                .findFirst()
+                .orElse(columns.size());
+    }
+
+    /** Whether an object has a value at a dotted name, anything below it, or something other than an object above it. */
+    private static boolean occupies(JsonNode object, String name) {
+        return object.propertyStream().anyMatch(member -> {
+            String key = member.getKey();
+            JsonNode value = member.getValue();
+            if (name.startsWith(key + ".")) {
+                return value.isObject() ? occupies(value, name.substring(key.length() + 1)) : !value.isNull();
+            }
+            return key.equals(name) ? !value.isNull() : key.startsWith(name + ".");
+        });
+    }
+
+    private static String quote(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    @Override
+    public void close() throws SQLException {
+        connection.close();
+    }
+}

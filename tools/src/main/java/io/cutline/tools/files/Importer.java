@@ -1,0 +1,180 @@
+package io.cutline.tools.files;
+
+import io.cutline.tools.client.BulkClient;
+import io.cutline.tools.client.BulkClient.Outcome;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create}, so a row whose
+ * fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
+ */
+final class Importer {
+    private static final int SENDERS = 4;
+    private static final int BULK_ROWS = 5_000;
+    private static final int BULK_CHARACTERS = 2 << 20;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+    private static final int CONFLICT = 409;
+    private static final Set<Integer> ROW_AT_FAULT = Set.of(400, 413);
+    /** No node listens, or the cluster is busy. */
+    private static final Set<Integer> PASSING = Set.of(0, 429);
+
+    private final Router router;
+    private final BulkClient bulks;
+    private final String index;
+    private final boolean idsMayClash;
+    private final Consumer<Row.Rejected> onRejection;
+    private final AtomicLong saved = new AtomicLong();
+    private final AtomicLong present = new AtomicLong();
+    private final AtomicLong rejected = new AtomicLong();
+    private volatile boolean failed;
+
+    /** @param present rows that were in the index before they were first sent */
+    record Tally(long saved, long present, long rejected) {}
+
+    /** @param idsMayClash whether a document that has a row's id may be anything but that row */
+    Importer(Router router, String index, boolean idsMayClash, Consumer<Row.Rejected> onRejection) {
+        this.router = router;
+        this.bulks = new BulkClient(router, TIMEOUT);
+        this.index = index;
+        this.idsMayClash = idsMayClash;
+        this.onRejection = onRejection;
+    }
+
+    /** @param progress is told, from many threads, the last line of each bulk that is done */
+    Tally run(Rows rows, LongConsumer progress) {
+        Threads.runAll(Collections.nCopies(SENDERS, () -> {
+            try {
+                for (var bulk = nextBulk(rows); !bulk.isEmpty(); bulk = nextBulk(rows)) {
+                    save(bulk);
+                    progress.accept(bulk.getLast().line());
+                }
+            } catch (RuntimeException e) {
+                failed = true;
+                throw e;
+            }
+        }));
+        return new Tally(saved.get(), present.get(), rejected.get());
+    }
+
+    private synchronized List<Row.Document> nextBulk(Rows rows) {
+        List<Row.Document> bulk = new ArrayList<>();
+        for (long size = 0; !failed && bulk.size() < BULK_ROWS && size < BULK_CHARACTERS; ) {
+            switch (read(rows).orElse(null)) {
+                case null -> {
+                    return bulk;
+                }
+                case Row.Rejected bad -> reject(bad.line(), bad.reason());
+                case Row.Document document -> {
+                    bulk.add(document);
+                    size += document.source().length();
+                }
+            }
+        }
+        return bulk;
+    }
+
+    private Optional<Row> read(Rows rows) {
+        try {
+            return rows.next();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void save(List<Row.Document> bulk) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        Set<Row.Document> inDoubt = new HashSet<>();
+        List<Row.Document> pending = bulk;
+        for (long pause = FIRST_PAUSE.toNanos(); ; pause = Math.min(2 * pause, LONGEST_PAUSE.toNanos())) {
+            BulkClient.Reply reply = bulks.send(body(pending), pending.size());
+            List<Row.Document> again = new ArrayList<>();
+            for (int i = 0; i < pending.size(); i++) {
+                Outcome outcome = reply.outcomes().get(i);
+                if (!settle(pending.get(i), outcome, reply.node(), inDoubt)) {
+                    again.add(pending.get(i));
+                    if (System.nanoTime() - deadline > 0) {
+                        throw stopped(pending.get(i), outcome.toString());
+                    }
+                }
+            }
+            if (again.isEmpty()) {
+                return;
+            }
+            pending = again;
+            LockSupport.parkNanos(pause);
+        }
+    }
+
+    /** False if the row has to be sent again. */
+    private boolean settle(Row.Document row, Outcome outcome, int node, Set<Row.Document> inDoubt) {
+        switch (outcome) {
+            case Outcome.Applied _ -> saved.incrementAndGet();
+            case Outcome.Unknown _, Outcome.Absent _ -> {
+                inDoubt.add(row);
+                return false;
+            }
+            case Outcome.Refused(int status, String reason) -> {
+                if (PASSING.contains(status)) {
+                    return false;
+                } else if (status == CONFLICT) {
+                    return settleConflict(row, node, inDoubt.contains(row));
+                } else if (!ROW_AT_FAULT.contains(status)) {
+                    throw stopped(row, reason);
+                }
+                reject(row.line(), reason);
+            }
+        }
+        return true;
+    }
+
+    private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
+        try {
+            if (idsMayClash && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
+                reject(row.line(), "another document has the id " + row.id());
+            } else {
+                (sentBefore ? saved : present).incrementAndGet();
+            }
+            return true;
+        } catch (UncheckedIOException unanswered) {
+            return false;
+        }
+    }
+
+    private void reject(long line, String reason) {
+        rejected.incrementAndGet();
+        onRejection.accept(new Row.Rejected(line, reason));
+    }
+
+    private IllegalStateException stopped(Row.Document row, String reason) {
+        return new IllegalStateException("loading %s stopped at line %d: %s".formatted(index, row.line(), reason));
+    }
+
+    private String body(List<Row.Document> rows) {
+        String action = "{\"create\":{\"_index\":" + Json.write(index) + ",\"_id\":";
+        StringBuilder body = new StringBuilder();
+        for (Row.Document row : rows) {
+            body.append(action).append(Json.write(row.id())).append("}}\n");
+            body.append(row.source()).append('\n');
+        }
+        return body.toString();
+    }
+}

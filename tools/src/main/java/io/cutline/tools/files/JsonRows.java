@@ -1,0 +1,51 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.cutline.tools.client.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** One JSON object a line, which is stored as it was written. Blank lines are skipped. */
+final class JsonRows implements Rows {
+    private final BufferedReader reader;
+    private final Ids ids;
+    private long line;
+
+    JsonRows(Path file, Ids ids) throws IOException {
+        this.reader = TextFile.open(file);
+        this.ids = ids;
+    }
+
+    @Override
+    public Optional<Row> next() throws IOException {
+        for (String text = reader.readLine(); text != null; text = reader.readLine()) {
+            line++;
+            if (!text.isBlank()) {
+                return Optional.of(parse(text));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Row parse(String text) {
+        try {
+            String source = TextFile.decode(text);
+            JsonNode json = Json.MAPPER.readTree(source);
+            return json.isObject()
+                    ? new Row.Document(line, ids.of(line, json), source)
+                    : new Row.Rejected(line, "not a JSON object");
+        } catch (JsonProcessingException e) {
+            return new Row.Rejected(line, "not JSON: " + e.getOriginalMessage());
+        } catch (IllegalArgumentException e) {
+            return new Row.Rejected(line, e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        reader.close();
+    }
+}

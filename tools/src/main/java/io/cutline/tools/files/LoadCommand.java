@@ -1,0 +1,123 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Node;
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.ProgressBar;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code cutline load}. */
+@Command(
+        name = "load",
+        description = {
+            "Loads an NDJSON or CSV file into an index, which is created from a sample if need be.",
+            "Running it again adds only what is missing. Exits with 1 if any line was rejected."
+        })
+public final class LoadCommand implements Callable<Integer> {
+    private static final int SAMPLE_LINES = 10_000;
+    private static final int HASH_DIGITS = 16;
+
+    @Parameters(index = "0", paramLabel = "INDEX", description = "The index to add to.")
+    String name;
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "CSV with a header if named .csv or .tsv, else NDJSON.")
+    Path file;
+
+    @Option(names = "--http", split = ",", paramLabel = "HOST:PORT", description = "One or more nodes.")
+    List<String> http = List.of(NodeOptions.USUAL_HTTP);
+
+    @Option(names = "--id", paramLabel = "FIELD", description = "Takes each document's id from this field.")
+    String idField;
+
+    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Reads CSV with this between cells.")
+    Character delimiter;
+
+    @Option(names = "--shards", paramLabel = "N", description = "For a new index.")
+    int shards = 6;
+
+    @Option(names = "--propose", description = "Prints the mapping that a new index would get, and changes nothing.")
+    boolean propose;
+
+    @Override
+    public Integer call() throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new IOException(file + " is not a file");
+        }
+        if (propose) {
+            System.out.println(definition().toPrettyString());
+            return 0;
+        }
+        List<Node> nodes = http.stream()
+                .map(address -> new Node(address, 0, null, address, null))
+                .toList();
+        var index = new RemoteIndex(nodes.getFirst().rest(), name);
+        if (index.describe().isEmpty()) {
+            ObjectNode definition = definition();
+            index.create(definition);
+            System.out.println("Created " + name + " as " + definition);
+        }
+        Importer.Tally tally = load(nodes, index.describe().orElseThrow().types());
+        System.out.printf(
+                "%,d rows loaded, %,d there already, %,d rejected%n", tally.saved(), tally.present(), tally.rejected());
+        return tally.rejected() == 0 ? 0 : 1;
+    }
+
+    private Importer.Tally load(List<Node> nodes, Map<String, String> types) throws IOException {
+        Ids ids =
+                idField == null ? new Ids.ByLine(Sha256.of(file).substring(0, HASH_DIGITS)) : new Ids.ByField(idField);
+        long lines = TextFile.countLines(file);
+        var bar = new ProgressBar(lines);
+        try (Router router = new Router(nodes);
+                Rows rows = open(types, ids)) {
+            Importer.Tally tally = new Importer(
+                            router,
+                            name,
+                            idField != null,
+                            bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
+                    .run(rows, bar::show);
+            bar.show(lines);
+            new RemoteIndex(router.node(router.choose(0)).rest(), name).refresh();
+            return tally;
+        }
+    }
+
+    private ObjectNode definition() throws IOException {
+        var proposal = new Proposal(csvDelimiter().isPresent());
+        try (Rows rows = open(Map.of(), new Ids.ByLine(""))) {
+            for (var row = rows.next(); row.isPresent() && row.get().line() <= SAMPLE_LINES; row = rows.next()) {
+                if (row.get() instanceof Row.Document document) {
+                    proposal.show(Json.parse(document.source()));
+                }
+            }
+        }
+        if (proposal.types().isEmpty()) {
+            throw new IOException("found no field to map in " + file + "; if it is CSV, give --delimiter");
+        }
+        if (!proposal.unmapped().isEmpty()) {
+            System.err.println("Kept in each source, but no columns: " + String.join(", ", proposal.unmapped()));
+        }
+        return RemoteIndex.definition(Map.of("number_of_shards", shards), proposal.types());
+    }
+
+    private Rows open(Map<String, String> types, Ids ids) throws IOException {
+        Optional<Character> between = csvDelimiter();
+        return between.isPresent() ? new CsvRows(file, between.get(), types, ids) : new JsonRows(file, ids);
+    }
+
+    private Optional<Character> csvDelimiter() {
+        String ending = file.toString().toLowerCase(Locale.ROOT).replaceFirst(".*\\.", "");
+        return Optional.ofNullable(delimiter)
+                .or(() -> Optional.ofNullable(Map.of("csv", ',', "tsv", '\t').get(ending)));
+    }
+}

@@ -1,0 +1,21 @@
+package io.cutline.tools.files;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a backup holds.
+ *
+ * @param cut with each shard's last sequence number, for the record
+ */
+record Manifest(int format, String taken, JsonNode cut, List<Index> indices) {
+    static final int FORMAT = 1;
+
+    /**
+     * @param fields types by name, in the order of the columns
+     * @param widths those for which it has a file of documents, rising
+     */
+    record Index(
+            String name, JsonNode settings, Map<String, String> fields, List<Integer> widths, Fingerprint contents) {}
+}

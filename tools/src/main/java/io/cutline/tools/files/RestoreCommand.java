@@ -1,0 +1,121 @@
+package io.cutline.tools.files;
+
+import io.cutline.tools.client.Router;
+import io.cutline.tools.util.ProgressBar;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code cutline restore}. */
+@Command(
+        name = "restore",
+        description =
+                "Creates the indices of a backup, which must not exist, fills them, and reads them back to compare.")
+public final class RestoreCommand implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "DIR", description = "A folder that backup made.")
+    Path dir;
+
+    @Parameters(
+            index = "1..*",
+            paramLabel = "INDEX",
+            description = "Only these indices.",
+            showDefaultValue = Visibility.NEVER)
+    Set<String> names = new HashSet<>();
+
+    @Mixin
+    NodeOptions options;
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        var folder = new BackupFolder(dir);
+        List<Manifest.Index> indices = chosen(folder.verify());
+        for (Manifest.Index index : indices) {
+            if (remote(index).describe().isPresent()) {
+                throw new IllegalStateException(index.name() + " exists, so nothing was restored");
+            }
+        }
+        try (CutReader reader = new CutReader(options.node());
+                Router router = new Router(List.of(options.node()))) {
+            for (Manifest.Index index : indices) {
+                restore(index, folder, router, reader);
+            }
+        }
+        return 0;
+    }
+
+    private List<Manifest.Index> chosen(Manifest manifest) {
+        List<String> held =
+                manifest.indices().stream().map(Manifest.Index::name).toList();
+        if (!held.containsAll(names)) {
+            throw new IllegalStateException("the backup holds only " + String.join(", ", held));
+        }
+        return manifest.indices().stream()
+                .filter(index -> names.isEmpty() || names.contains(index.name()))
+                .toList();
+    }
+
+    private void restore(Manifest.Index index, BackupFolder folder, Router router, CutReader reader)
+            throws IOException, SQLException {
+        remote(index).create(RemoteIndex.definition(index.settings(), Map.of()));
+        System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
+        Sent sent = new Sent();
+        fill(index, folder, router, sent);
+        // Columns follow from sources and the mapping, so none is read, and every width is 0.
+        Fingerprint found =
+                reader.read(Map.of(index.name(), List.of()), _ -> {}).get(index.name());
+        if (!sent.asFiled.equals(index.contents()) || !found.equals(sent.withoutWidths)) {
+            throw new IllegalStateException("%s differs from the backup: it has %,d documents, and the backup %,d"
+                    .formatted(index.name(), found.documents(), index.contents().documents()));
+        }
+        System.out.printf("%s: %,d documents, equal to the backup%n", index.name(), found.documents());
+    }
+
+    /** The mapping grows between files, so that no document meets a field that it does not fit. */
+    private void fill(Manifest.Index index, BackupFolder folder, Router router, Sent sent) throws IOException {
+        var bar = new ProgressBar(index.contents().documents());
+        long done = 0;
+        for (int width : index.widths()) {
+            map(index, width);
+            long before = done;
+            var importer = new Importer(router, index.name(), false, bad -> {
+                throw new IllegalStateException("a document of " + index.name() + " was refused: " + bad.reason());
+            });
+            try (Rows rows = folder.documents(index.name(), width, sent::add)) {
+                done += importer.run(rows, count -> bar.show(before + count)).saved();
+            }
+        }
+        map(index, index.fields().size());
+    }
+
+    private void map(Manifest.Index index, int width) {
+        Map<String, String> fields = new LinkedHashMap<>();
+        index.fields().entrySet().stream().limit(width).forEach(field -> fields.put(field.getKey(), field.getValue()));
+        remote(index).addFields(fields);
+    }
+
+    /** The documents of one index that have been read from the backup. */
+    private static final class Sent {
+        Fingerprint asFiled = Fingerprint.EMPTY;
+        Fingerprint withoutWidths = Fingerprint.EMPTY;
+
+        void add(CutReader.Document document) {
+            asFiled = asFiled.with(document);
+            withoutWidths =
+                    withoutWidths.with(new CutReader.Document(document.index(), 0, document.id(), document.source()));
+        }
+    }
+
+    private RemoteIndex remote(Manifest.Index index) {
+        return new RemoteIndex(options.node().rest(), index.name());
+    }
+}

@@ -1,0 +1,11 @@
+package io.cutline.tools.files;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.Optional;
+
+/** A file that is being read. For one thread at a time. */
+interface Rows extends Closeable {
+    /** Empty at the end. */
+    Optional<Row> next() throws IOException;
+}

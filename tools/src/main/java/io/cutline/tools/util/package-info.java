@@ -1,0 +1,2 @@
+/** Small things that commands share. */
+package io.cutline.tools.util;

@@ -1,0 +1,84 @@
+package io.cutline.view;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.wire.Codec;
+import io.cutline.core.wire.WireOut;
+import io.cutline.exec.Engine;
+import io.cutline.exec.task.Fragment;
+import io.cutline.plan.logical.Plan;
+import io.cutline.plan.physical.Binding;
+import io.cutline.view.operator.Answer;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/** A query whose plan has constants in place of its parameters and of {@code now()}. */
+record BoundQuery(Engine.Query query) {
+    /** Empty if its plan is of a kind whose answer cannot be kept. */
+    static Optional<BoundQuery> of(Engine.Query query) {
+        Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
+        Plan plan = bind(query.plan(), binding);
+        return Answer.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
+    }
+
+    /** Cheaper than the key, but it means nothing on another node. */
+    int localHash() {
+        int hash = query.plan().hashCode();
+        for (IndexInfo index : query.indices().values()) {
+            hash += index.uuid().hashCode();
+        }
+        return hash;
+    }
+
+    /** Equal, on any node, exactly for queries that have the same plan and constants over the same indices in the same epochs. */
+    ByteBuffer key() {
+        WireOut out = new WireOut();
+        Codec.of(Plan.class).write(out, query.plan());
+        new TreeMap<>(query.indices())
+                .values()
+                .forEach(index -> Codec.of(Fragment.Target.class).write(out, new Fragment.Target(index)));
+        return ByteBuffer.wrap(out.toBytes());
+    }
+
+    /** Another plan without parameters, over the same indices at the same cut. */
+    static Engine.Query with(Engine.Query query, Plan plan) {
+        return new Engine.Query(plan, List.of(), query.indices(), query.cut(), false, query.keyTravel());
+    }
+
+    private static Plan bind(Plan plan, Binding binding) {
+        UnaryOperator<Plan> below = input -> bind(input, binding);
+        UnaryOperator<List<Expr>> each =
+                exprs -> exprs.stream().map(binding::bind).toList();
+        return switch (plan) {
+            case Plan.Scan scan ->
+                new Plan.Scan(scan.index(), scan.columns(), binding.bind(scan.filter()), scan.output());
+            case Plan.Values values ->
+                new Plan.Values(values.types(), values.rows().stream().map(each).toList());
+            case Plan.Filter filter -> new Plan.Filter(below.apply(filter.input()), binding.bind(filter.condition()));
+            case Plan.Project project -> new Plan.Project(below.apply(project.input()), each.apply(project.columns()));
+            case Plan.Join join ->
+                new Plan.Join(
+                        join.kind(),
+                        below.apply(join.left()),
+                        below.apply(join.right()),
+                        join.keys(),
+                        binding.bind(join.residual()));
+            case Plan.Aggregate aggregate ->
+                new Plan.Aggregate(below.apply(aggregate.input()), aggregate.groupBy(), aggregate.calls());
+            case Plan.Sort sort ->
+                new Plan.Sort(
+                        below.apply(sort.input()),
+                        sort.keys(),
+                        binding.bind(sort.offset()),
+                        binding.bind(sort.limit()));
+            case Plan.UnionAll union ->
+                new Plan.UnionAll(union.inputs().stream().map(below).toList());
+            // No answer is kept of any other kind, so it need not be bound.
+            default -> plan;
+        };
+    }
+}
