@@ -34,7 +34,7 @@ def cpu_millis():
 def run(way, query):
     """Gives the milliseconds, the nodes' CPU milliseconds and the plan of one run."""
     command = ["psql", f"postgresql://cutline@{nodes[-1]['sql']}/cutline", "-At", "-c", "SET cutline.cache = off",
-               "-c", f"SET cutline.key_travel = {way}", "-c", "\\timing on", "-c", "EXPLAIN ANALYZE " + query]
+               "-c", f"SET cutline.dynamic_filter_mode = {way}", "-c", "\\timing on", "-c", "EXPLAIN ANALYZE " + query]
     before = cpu_millis()
     output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     return float(re.search(r"Time: ([\d.]+)", output)[1]), cpu_millis() - before, output

@@ -3,8 +3,8 @@
 import { counted, html } from './dom.js';
 
 const STAGE = /^(Stage \d+|Answer):$/;
-const SOURCE = /^(Scan |Values |Rows of stage |Shortlist: |Union of:)/;
-const STAGE_USED = /^(?:Rows of|Shortlist: the best of|Keys: .* of|On (?:workers|the coordinator): \w+ join, driven by) stage (\d+)/;
+const SOURCE = /^(Scan |Values |Rows of stage |Top-N pushdown: |Union of:)/;
+const STAGE_USED = /^(?:Rows of|Top-N pushdown: the best of|Keys: .* of|On (?:workers|the coordinator): \w+ join, built from) stage (\d+)/;
 const KEYS = /^Keys: (.*?) in .* of stage (\d+), (.*)$/;
 const ACTUAL = /^Actual: time=(.* ms), documents visited=(.*), rows returned=(.*), bytes sent=.*, bytes received=(.*)$/;
 const ON_COORDINATOR = 'On the coordinator: ';
@@ -58,7 +58,7 @@ function measurements([, time, ...counts]) {
   return [html('b', {}, `${counted(rows, 'row')} in ${time}`), `${counted(documents, 'document')} visited, ${counted(bytes, 'byte')} received`];
 }
 
-/** The inputs of a union, or the ways of a shortlist, each of which is under a heading. */
+/** The inputs of a union, or the ways of a top-N pushdown, each of which is under a heading. */
 function nestedFlows(source, stages) {
   return source.children.flatMap(entry => {
     if (SOURCE.test(entry.text)) return [flow(entry, stages)];

@@ -30,7 +30,7 @@ class BigJoinsTest {
         try (LocalCluster cluster = LocalCluster.ofNodes(3)
                 .heap("512m")
                 .property("cutline.spill_above", "4000000")
-                .property("cutline.share_rows", "20000")
+                .property("cutline.task_rows", "20000")
                 .start()) {
             load(cluster, "suppliers", SUPPLIERS);
             load(cluster, "orders", ORDERS);

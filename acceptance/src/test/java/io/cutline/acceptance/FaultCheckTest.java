@@ -34,7 +34,7 @@ class FaultCheckTest {
     @Test
     void joinsOverTheTermCapStayExactWhileNodesDie() throws Exception {
         String report = check(
-                "--no-timing --term-cap 3 -Dcutline.share_rows=10 -Dcutline.spill_above=20000 --faults kill,pause,partition",
+                "--no-timing --term-cap 3 -Dcutline.task_rows=10 -Dcutline.spill_above=20000 --faults kill,pause,partition",
                 0);
         assertThat(report).containsPattern("\n1 Exact +kept .*joins replayed");
     }

@@ -1,7 +1,7 @@
 package io.cutline.cluster;
 
-import io.cutline.cluster.admin.Census;
 import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.discovery.Discovery;
@@ -13,13 +13,13 @@ import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
-import io.cutline.cluster.recovery.CopyCalls;
-import io.cutline.cluster.recovery.Keeper;
+import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.relay.Detours;
 import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -59,7 +59,7 @@ public final class ClusterNode implements AutoCloseable {
     private final MetadataService metadata;
     private final DataService data;
     private final Documents documents;
-    private final Keeper keeper;
+    private final ReplicaManager replicaManager;
     private final ClusterAdmin admin;
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -85,10 +85,14 @@ public final class ClusterNode implements AutoCloseable {
         data = own(new DataService(detours, catalog, raft, shardStore, config.data(), InstantSource.system()));
         documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);
-        keeper = own(new Keeper(
+        replicaManager = own(new ReplicaManager(
                 transport, health, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
         admin = own(new ClusterAdmin(
-                catalog, discovery::roster, new CopyCalls(transport), new Census(transport, scheduler), documents));
+                catalog,
+                discovery::roster,
+                new ReplicaCalls(transport),
+                new StatusCollector(transport, scheduler),
+                documents));
         meters.gauge("cutline.metadata.version", catalog, client ->
                 (double) client.state().version());
         Gauge.builder("cutline.replication.lag", data::lagInEntries)
@@ -99,11 +103,11 @@ public final class ClusterNode implements AutoCloseable {
         Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)
                 .baseUnit("bytes")
                 .register(meters);
-        Gauge.builder("cutline.shard.shelved", shardStore::shelvedBytes)
+        Gauge.builder("cutline.shard.off.heap", shardStore::offHeapBytes)
                 .baseUnit("bytes")
                 .register(meters);
         discovery.start(catalog::leader);
-        catalog.start(keeper::hasClosed, health::watch);
+        catalog.start(replicaManager::hasClosed, health::watch);
     }
 
     private <T extends AutoCloseable> T own(T part) {
@@ -158,7 +162,7 @@ public final class ClusterNode implements AutoCloseable {
         return catalog;
     }
 
-    public Bulletin bulletin() {
+    public MetadataBlob metadataBlob() {
         return metadata;
     }
 
@@ -178,12 +182,12 @@ public final class ClusterNode implements AutoCloseable {
         return admin;
     }
 
-    /** Hands over what this node leads and checkpoints its copies, then stops. */
+    /** Hands over what this node leads and checkpoints its replicas, then stops. */
     @Override
     public void close() {
         if (!closed.getAndSet(true)) {
             long deadline = System.nanoTime() + TIME_TO_LEAVE.toNanos();
-            keeper.handOver();
+            replicaManager.handOver();
             data.checkpointNow()
                     .copy()
                     .completeOnTimeout(null, deadline - System.nanoTime(), TimeUnit.NANOSECONDS)

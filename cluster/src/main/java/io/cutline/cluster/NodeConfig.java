@@ -15,7 +15,7 @@ import java.util.Optional;
  * @param http where clients reach it. Only passed on, as is {@code sql}
  * @param zone what it may fail together with, such as a rack or a building, or empty
  * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
- * @param rebuildAfter how long a node may stay away before its copies are rebuilt elsewhere
+ * @param rebuildAfter how long a node may stay away before its replicas are rebuilt elsewhere
  * @param tls without it the transport is in clear, and answers anyone
  */
 public record NodeConfig(

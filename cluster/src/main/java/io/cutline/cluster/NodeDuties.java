@@ -5,8 +5,8 @@ import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
-import io.cutline.cluster.recovery.Assignment;
-import io.cutline.cluster.recovery.Keeper;
+import io.cutline.cluster.recovery.ReplicaAssignment;
+import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -18,32 +18,33 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * The copies that this node should hold. The metadata's own copy goes by the roster, since it must open before there can be a leader. A
- * data copy is neither opened nor deleted until a leader has spoken.
+ * The replicas that this node should hold. The metadata's own replica goes by the roster, since it must open before there can be a leader. A
+ * data replica is neither opened nor deleted until a leader has spoken.
  */
 record NodeDuties(String self, Discovery discovery, MetadataClient client, MetadataService metadata, DataService data)
-        implements Keeper.Duties {
+        implements ReplicaManager.Duties {
     @Override
     public Known now() {
         boolean joined = client.joined().isDone();
         ClusterState state = client.state();
-        Map<UUID, Assignment> copies = new LinkedHashMap<>();
+        Map<UUID, ReplicaAssignment> replicas = new LinkedHashMap<>();
         Optional<Roster> roster =
                 discovery.roster().filter(known -> known.version() > state.version() || state.version() == 0);
         roster.map(Roster::group)
                 .or(() -> Optional.of(state.metadata()))
                 .filter(group -> group.hosts().contains(self))
-                .ifPresent(group -> copies.put(group.id(), new Assignment(group, metadata::open)));
+                .ifPresent(group -> replicas.put(group.id(), new ReplicaAssignment(group, metadata::open)));
         if (joined) {
             for (IndexInfo index : state.indices().values()) {
-                Assignment.Opener opener = (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
-                index.groupsOn(self).forEach(group -> copies.put(group.id(), new Assignment(group, opener)));
+                ReplicaAssignment.Opener opener =
+                        (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
+                index.groupsOn(self).forEach(group -> replicas.put(group.id(), new ReplicaAssignment(group, opener)));
             }
         }
         Set<UUID> deleted = state.deletions().values().stream()
                 .flatMap(deletion -> deletion.groups().stream())
                 .map(GroupInfo::id)
                 .collect(Collectors.toSet());
-        return new Known(copies, joined, deleted);
+        return new Known(replicas, joined, deleted);
     }
 }

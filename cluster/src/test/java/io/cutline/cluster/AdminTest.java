@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
@@ -102,8 +102,8 @@ class AdminTest {
 
             cluster.admin().acceptMetadataLoss().join();
             eventually()
-                    .until(() -> cluster.admin().health().join().copies().stream()
-                                    .filter(copy -> copy.docs().isPresent())
+                    .until(() -> cluster.admin().health().join().replicas().stream()
+                                    .filter(replica -> replica.docs().isPresent())
                                     .count()
                             == 4);
             cluster.admin().acceptDataLoss("copied").join();
@@ -112,16 +112,16 @@ class AdminTest {
             assertThat(cluster.count("copied")).isEqualTo(60);
             assertThat(cluster.count("single")).isBetween(1L, 59L);
 
-            // Its only copies would spread to the disk that is rolled back below, and rightly stay red.
+            // Its only replicas would spread to the disk that is rolled back below, and rightly stay red.
             cluster.admin().deleteIndex("single").join();
 
             // The others return with the writes that were given up, and must not bring them back.
             cluster.start(1, 2).awaitGreen();
-            cluster.assertEveryCopyHas("copied", 60);
+            cluster.assertEveryReplicaHas("copied", 60);
             cluster.crash(1);
             cluster.restoreDisk(1, withTheLostWrites);
             cluster.start(1).awaitGreen();
-            cluster.assertEveryCopyHas("copied", 60);
+            cluster.assertEveryReplicaHas("copied", 60);
         }
     }
 
@@ -142,27 +142,27 @@ class AdminTest {
 
     @Test
     @Execution(CONCURRENT)
-    void theBulletinOutlivesItsLogAndLeavesTheStateAlone() throws IOException {
+    void theMetadataBlobOutlivesItsLogAndLeavesTheStateAlone() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             int leader = number(cluster.awaitGreen().metadataLeader().orElseThrow());
-            Bulletin bulletin = cluster.node(leader).bulletin();
-            long term = bulletin.leadingTerm().orElseThrow();
+            MetadataBlob metadataBlob = cluster.node(leader).metadataBlob();
+            long term = metadataBlob.leadingTerm().orElseThrow();
             long version = cluster.node(leader).catalog().state().version();
             CompletableFuture.allOf(IntStream.range(0, 600)
-                            .mapToObj(_ -> bulletin.post(term, new byte[2000]))
+                            .mapToObj(_ -> metadataBlob.post(term, new byte[2000]))
                             .toArray(CompletableFuture<?>[]::new))
                     .join();
-            bulletin.post(term, new byte[] {7}).join();
+            metadataBlob.post(term, new byte[] {7}).join();
             assertThat(cluster.node(leader).catalog().state().version()).isEqualTo(version);
-            assertThat(bulletin.post(term + 1, new byte[] {8})).failsWithin(TestCluster.PATIENCE);
+            assertThat(metadataBlob.post(term + 1, new byte[] {8})).failsWithin(TestCluster.PATIENCE);
 
             cluster.crash(0, 1, 2);
             cluster.wipe(leader);
             cluster.start(0, 1, 2).awaitGreen();
             eventually()
                     .until(() -> IntStream.range(0, 3)
-                            .allMatch(node ->
-                                    Arrays.equals(cluster.node(node).bulletin().current(), new byte[] {7})));
+                            .allMatch(node -> Arrays.equals(
+                                    cluster.node(node).metadataBlob().current(), new byte[] {7})));
         }
     }
 

@@ -176,7 +176,7 @@ class FormingTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aDiskFromWhileASecondCopyWasAwaitedDoesNotLeadAlone() throws IOException {
+    void aDiskFromWhileASecondReplicaWasAwaitedDoesNotLeadAlone() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 2).start(0, 1)) {
             cluster.awaitGreen();
             cluster.admin().drain("n1", true).join();
@@ -225,7 +225,7 @@ class FormingTest {
 
     @Test
     @Execution(CONCURRENT)
-    void amongThreeNodesAWriteWaitsForASecondCopy() throws IOException {
+    void amongThreeNodesAWriteWaitsForASecondReplica() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
             cluster.admin().drain("n1", true).join();

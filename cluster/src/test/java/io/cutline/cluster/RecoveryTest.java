@@ -55,7 +55,7 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
-    void theCopiesOfANodeThatStaysAwayAreRebuilt() throws IOException {
+    void theReplicasOfANodeThatStaysAwayAreRebuilt() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {
             cluster.awaitGreen();
@@ -97,9 +97,9 @@ class RecoveryTest {
             cluster.start(2).awaitGreen();
             eventually()
                     .untilAsserted(
-                            () -> assertThat(cluster.admin().health().join().copies())
-                                    .filteredOn(Health.Copy::leader)
-                                    .extracting(copy -> copy.node().orElseThrow())
+                            () -> assertThat(cluster.admin().health().join().replicas())
+                                    .filteredOn(Health.Replica::leader)
+                                    .extracting(replica -> replica.node().orElseThrow())
                                     .containsExactlyInAnyOrder("n0", "n1", "n2"));
             cluster.assertNothingLost("a");
         }
@@ -107,7 +107,7 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
-    void damagedCopiesAreRebuiltFromPeers() throws IOException {
+    void damagedReplicasAreRebuiltFromPeers() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 1, 2);
@@ -123,7 +123,7 @@ class RecoveryTest {
                     .untilAsserted(
                             () -> assertThat(cluster.disk(1).resolve("damaged")).isEmptyDirectory());
 
-            // Damage to a copy that is open is found in the background.
+            // Damage to a replica that is open is found in the background.
             cluster.node(2).data().checkpointNow().join();
             Path rotten = largestShardFile(cluster.folder(2, group));
             Path witness = Files.createFile(cluster.folder(2, group).resolve("witness"));
@@ -136,7 +136,7 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aDamagedCopyThatGivesWayToALaggingOneWaitsForTheThird() throws IOException {
+    void aDamagedReplicaThatGivesWayToALaggingOneWaitsForTheThird() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 1, 2);
@@ -164,7 +164,7 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
-    void anOnlyCopyIsNeverReplacedByAnEmptyOne() throws IOException {
+    void anOnlyReplicaIsNeverReplacedByAnEmptyOne() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 1, 0);
@@ -177,13 +177,13 @@ class RecoveryTest {
             Path damaged = largestShardFile(cluster.folder(host, group));
             flipAByte(damaged);
             cluster.start(host);
-            awaitRed(cluster, "CorruptCopyException");
+            awaitRed(cluster, "CorruptReplicaException");
             assertThat(damaged).exists();
 
             cluster.crash(host);
             cluster.wipe(host);
             cluster.start(host);
-            awaitRed(cluster, "no intact copy answers");
+            awaitRed(cluster, "no intact replica answers");
 
             cluster.crash(host);
             cluster.restoreDisk(host, sound);

@@ -159,18 +159,18 @@ final class TestCluster implements AutoCloseable {
     }
 
     Path copyDisk(int node) throws IOException {
-        Path copy = root.resolve("copy-of-" + name(node));
+        Path replica = root.resolve("replica-of-" + name(node));
         try (Stream<Path> files = Files.walk(disk(node))) {
             for (Path file : files.toList()) {
-                Files.copy(file, copy.resolve(disk(node).relativize(file)));
+                Files.copy(file, replica.resolve(disk(node).relativize(file)));
             }
         }
-        return copy;
+        return replica;
     }
 
-    void restoreDisk(int node, Path copy) throws IOException {
+    void restoreDisk(int node, Path replica) throws IOException {
         wipe(node);
-        Files.move(copy, disk(node));
+        Files.move(replica, disk(node));
     }
 
     Health awaitHealth(Health.Status status) {
@@ -207,17 +207,17 @@ final class TestCluster implements AutoCloseable {
         return any().documents().count(state().requireIndex(index)).join();
     }
 
-    /** The leaders have every acknowledged document, and so in time has each copy. */
+    /** The leaders have every acknowledged document, and so in time has each replica. */
     void assertNothingLost(String index) {
-        assertEveryCopyHas(index, acknowledged.get(index));
+        assertEveryReplicaHas(index, acknowledged.get(index));
     }
 
-    void assertEveryCopyHas(String index, long expected) {
+    void assertEveryReplicaHas(String index, long expected) {
         assertThat(count(index)).isEqualTo(expected);
         eventually()
-                .untilAsserted(() -> assertThat(admin().health().join().copies().stream()
-                                .filter(copy -> copy.index().equals(index))
-                                .mapToLong(copy -> copy.docs().orElse(0))
+                .untilAsserted(() -> assertThat(admin().health().join().replicas().stream()
+                                .filter(replica -> replica.index().equals(index))
+                                .mapToLong(replica -> replica.docs().orElse(0))
                                 .sum())
                         .isEqualTo(expected
                                 * (state().requireIndex(index).settings().replicas() + 1)));

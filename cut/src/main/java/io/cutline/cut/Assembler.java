@@ -1,10 +1,10 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -49,7 +49,7 @@ final class Assembler {
     private final Branches branches;
     private final Scheduler scheduler;
     private final Catalog catalog;
-    private final Bulletin bulletin;
+    private final MetadataBlob metadataBlob;
 
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
     private final Deque<Round> unasked = new ArrayDeque<>();
@@ -62,13 +62,13 @@ final class Assembler {
     private long ticks;
     private boolean posting;
 
-    Assembler(long term, Branches branches, Scheduler scheduler, Catalog catalog, Bulletin bulletin) {
+    Assembler(long term, Branches branches, Scheduler scheduler, Catalog catalog, MetadataBlob metadataBlob) {
         this.term = term;
         this.branches = branches;
         this.scheduler = scheduler;
         this.catalog = catalog;
-        this.bulletin = bulletin;
-        this.ledger = Ledger.read(bulletin.current()).resumedIn(term);
+        this.metadataBlob = metadataBlob;
+        this.ledger = Ledger.read(metadataBlob.current()).resumedIn(term);
         this.catalogCaughtUp = catalog.sync();
         this.publishedInstant = scheduler.nanoTime();
     }
@@ -182,7 +182,8 @@ final class Assembler {
         ledger = pruned(ledger.with(cut));
         publishedInstant = round.instant();
         posting = true;
-        bulletin.post(term, ledger.toBytes())
+        metadataBlob
+                .post(term, ledger.toBytes())
                 .whenCompleteAsync(
                         (_, failure) -> {
                             posting = false;

@@ -1,7 +1,7 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.relay.StreamingCall;
 import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.relay.Trickle;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -39,7 +39,7 @@ final class Branches {
     private final Catalog catalog;
     private final Tree tree;
 
-    private final Trickle<CutCalls.Question, CutCalls.Answers> relayed;
+    private final StreamingCall<CutCalls.Question, CutCalls.Answers> relayed;
     private final Map<String, Link> links = new HashMap<>();
     private final List<Inquiry> inquiries = new ArrayList<>();
 
@@ -48,13 +48,13 @@ final class Branches {
             Scheduler scheduler,
             Catalog catalog,
             Tree tree,
-            Trickle.Handler<CutCalls.Question, CutCalls.Answers> relay) {
+            StreamingCall.Handler<CutCalls.Question, CutCalls.Answers> relay) {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
         this.tree = tree;
 
-        relayed = new Trickle<>(transport, scheduler, CutCalls.ASK_BRANCH, relay);
+        relayed = new StreamingCall<>(transport, scheduler, CutCalls.ASK_BRANCH, relay);
     }
 
     private List<Tree.Branch> branches(List<String> nodes) {

@@ -1,6 +1,6 @@
 package io.cutline.cut;
 
-/** A cut in use. Every copy keeps its numbers readable until this is closed, or this node falls silent. */
+/** A cut in use. Every replica keeps its numbers readable until this is closed, or this node falls silent. */
 public interface CutLease extends AutoCloseable {
     Cut cut();
 

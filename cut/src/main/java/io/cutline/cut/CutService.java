@@ -3,10 +3,10 @@ package io.cutline.cut;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -31,10 +31,10 @@ public final class CutService implements Cuts {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Catalog catalog;
-    private final Bulletin bulletin;
+    private final MetadataBlob metadataBlob;
     private final Timelines timelines;
     private final CutBoard board;
-    private final Retention retention;
+    private final CutRetention retention;
     private final Branches branches;
     private final Arrivals arrivals;
     private final long clock;
@@ -44,18 +44,18 @@ public final class CutService implements Cuts {
             Transport transport,
             Scheduler scheduler,
             Catalog catalog,
-            Bulletin bulletin,
+            MetadataBlob metadataBlob,
             Timelines timelines,
             LocalShards shards,
             RandomGenerator random) {
-        this(transport, scheduler, catalog, bulletin, timelines, shards, random, Tree.DEFAULT);
+        this(transport, scheduler, catalog, metadataBlob, timelines, shards, random, Tree.DEFAULT);
     }
 
     CutService(
             Transport transport,
             Scheduler scheduler,
             Catalog catalog,
-            Bulletin bulletin,
+            MetadataBlob metadataBlob,
             Timelines timelines,
             LocalShards shards,
             RandomGenerator random,
@@ -63,10 +63,10 @@ public final class CutService implements Cuts {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
-        this.bulletin = bulletin;
+        this.metadataBlob = metadataBlob;
         this.timelines = timelines;
         this.board = new CutBoard(scheduler, catalog);
-        this.retention = new Retention(transport, scheduler, catalog, shards, board, tree);
+        this.retention = new CutRetention(transport, scheduler, catalog, shards, board, tree);
         this.branches = new Branches(transport, scheduler, catalog, tree, this::relay);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.clock = random.nextLong();
@@ -101,21 +101,21 @@ public final class CutService implements Cuts {
 
         arrivals.serve();
         scheduler.repeat(Assembler.TICK, this::tick);
-        scheduler.repeat(Retention.RENEW_EVERY, retention::renew);
+        scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
     }
 
-    /** Keeps these numbers readable on every copy for some seconds, in place of those that this node last gave here. */
+    /** Keeps these numbers readable on every replica for some seconds, in place of those that this node last gave here. */
     public void keep(Map<UUID, Cut.Numbers> numbers) {
         scheduler.execute(() -> retention.hold("caches", numbers));
     }
 
     private void tick() {
         board.review();
-        OptionalLong leading = bulletin.leadingTerm();
+        OptionalLong leading = metadataBlob.leadingTerm();
         if (leading.isEmpty()) {
             assembler = Optional.empty();
         } else if (assembler.isEmpty() || assembler.get().term() != leading.getAsLong()) {
-            assembler = Optional.of(new Assembler(leading.getAsLong(), branches, scheduler, catalog, bulletin));
+            assembler = Optional.of(new Assembler(leading.getAsLong(), branches, scheduler, catalog, metadataBlob));
         }
         assembler.ifPresent(Assembler::tick);
     }

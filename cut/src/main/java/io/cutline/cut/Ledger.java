@@ -1,6 +1,6 @@
 package io.cutline.cut;
 
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -30,7 +30,7 @@ record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
 
     /** An accepted loss of metadata may have set this ledger back. The term shows it, and ids go on above any that were lost. */
     Ledger resumedIn(long term) {
-        long losses = term / RaftCopy.TERMS_SKIPPED_BY_FORCE;
+        long losses = term / RaftReplica.TERMS_SKIPPED_BY_FORCE;
         return new Ledger(Math.max(lastId, losses * IDS_BETWEEN_LOSSES), highest);
     }
 

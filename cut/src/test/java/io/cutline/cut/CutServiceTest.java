@@ -3,7 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -168,7 +168,7 @@ class CutServiceTest {
         world.sim.run(Duration.ofMinutes(1));
         long before = acquire(world.wanted(false, "a"), Duration.ZERO).cut().id();
         world.start("n0");
-        world.metadata.force(1, RaftCopy.TERMS_SKIPPED_BY_FORCE);
+        world.metadata.force(1, RaftReplica.TERMS_SKIPPED_BY_FORCE);
         world.metadata.elect("n0", "n1");
         assertThat(acquire(world.wanted(true, "a"), Duration.ofSeconds(2)).cut().id())
                 .isGreaterThan(before);

@@ -4,16 +4,16 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.raft.LeaderLog;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.relay.Detours;
 import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
@@ -64,7 +64,7 @@ final class CutWorld {
     /** A group of one shard. */
     record Group(UUID id, UUID index, int shard, ModelLog<Write> log) {}
 
-    private record Replica(ModelLog<Write>.Copy raft, Timeline timeline, List<Timeline.Note> notes) {}
+    private record Replica(ModelLog<Write>.Replica raft, Timeline timeline, List<Timeline.Note> notes) {}
 
     final Simulation sim;
     final List<String> nodes;
@@ -149,7 +149,7 @@ final class CutWorld {
                             notes));
         }
         replicas.put(name, local);
-        ModelLog<byte[]>.Copy metadataCopy = metadata.open(node, _ -> {});
+        ModelLog<byte[]>.Replica metadataReplica = metadata.open(node, _ -> {});
         PeerHealth health = new PeerHealth(node, node);
         List<ModelLog<?>> own =
                 logs().stream().filter(log -> log.members().contains(name)).toList();
@@ -158,7 +158,7 @@ final class CutWorld {
                 new Detours(node, node, health, catalog(name)::state),
                 node,
                 catalog(name),
-                bulletin(metadataCopy),
+                metadataBlob(metadataReplica),
                 timelines(local),
                 (index, epoch, shard) ->
                         shards.getOrDefault(name, (_, _, _) -> Optional.empty()).shard(index, epoch, shard),
@@ -204,11 +204,12 @@ final class CutWorld {
         };
     }
 
-    private record Led(ModelLog<Write>.Copy copy, Bug bug) implements LeaderLog {
+    private record Led(ModelLog<Write>.Replica replica, Bug bug) implements LeaderLog {
         @Override
-        public RaftCopy.Status status() {
-            RaftCopy.Role role = copy.leadingTerm().isPresent() ? RaftCopy.Role.LEADER : RaftCopy.Role.FOLLOWER;
-            return new RaftCopy.Status(role, copy.leadingTerm().orElse(0), Optional.empty(), List.of(), 0, 0);
+        public RaftReplica.Status status() {
+            RaftReplica.Role role =
+                    replica.leadingTerm().isPresent() ? RaftReplica.Role.LEADER : RaftReplica.Role.FOLLOWER;
+            return new RaftReplica.Status(role, replica.leadingTerm().orElse(0), Optional.empty(), List.of(), 0, 0);
         }
 
         @Override
@@ -220,27 +221,27 @@ final class CutWorld {
         public CompletableFuture<Boolean> confirmLeadership(long term) {
             return bug == Bug.NO_LEADERSHIP_CHECK
                     ? CompletableFuture.completedFuture(true)
-                    : copy.confirmLeadership(term);
+                    : replica.confirmLeadership(term);
         }
     }
 
-    private Bulletin bulletin(ModelLog<byte[]>.Copy copy) {
-        return new Bulletin() {
+    private MetadataBlob metadataBlob(ModelLog<byte[]>.Replica replica) {
+        return new MetadataBlob() {
             @Override
             public OptionalLong leadingTerm() {
-                return copy.leadingTerm();
+                return replica.leadingTerm();
             }
 
             @Override
             public byte[] current() {
-                return copy.applied() == 0 || bug == Bug.LEDGER_FORGOTTEN
+                return replica.applied() == 0 || bug == Bug.LEDGER_FORGOTTEN
                         ? new byte[0]
-                        : metadata.committed().get(copy.applied() - 1);
+                        : metadata.committed().get(replica.applied() - 1);
             }
 
             @Override
             public CompletableFuture<Void> post(long term, byte[] value) {
-                return copy.append(term, value).thenAccept(_ -> {});
+                return replica.append(term, value).thenAccept(_ -> {});
             }
         };
     }
@@ -261,7 +262,7 @@ final class CutWorld {
         };
     }
 
-    /** Sends one write to every copy that believes that it leads. Only the true leader can commit it. */
+    /** Sends one write to every replica that believes that it leads. Only the true leader can commit it. */
     void write(Group group) {
         Write write = new Write(sim.nowNanos());
         for (String member : group.log().members()) {

@@ -24,10 +24,10 @@ public interface Engine {
             Map<String, IndexInfo> indices,
             Cut cut,
             boolean cache,
-            KeyTravel keyTravel) {}
+            DynamicFilterMode dynamicFilterMode) {}
 
     /** How a join's keys go to the other side's shards. The answer is the same either way. */
-    enum KeyTravel {
+    enum DynamicFilterMode {
         /** Whichever should cost less. */
         @Tag(0)
         AUTO,
@@ -42,7 +42,7 @@ public interface Engine {
     /** Returns at once. The work begins with the first {@link Execution#next}. */
     Execution start(Query query);
 
-    /** The lines of EXPLAIN: which side would drive each join now, and how its keys would travel. */
+    /** The lines of EXPLAIN: which side of each join would be built now, and how its keys would travel. */
     List<String> explain(Query query);
 
     /** An account with one query's limit on this node, for what a statement holds outside the engine. The caller closes it. */

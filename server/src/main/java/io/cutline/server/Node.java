@@ -5,10 +5,10 @@ import io.cutline.cluster.NodeConfig;
 import io.cutline.core.access.Right;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
-import io.cutline.exec.coordinator.JoinService;
-import io.cutline.exec.coordinator.JoinSettings;
+import io.cutline.exec.coordinator.EngineSettings;
+import io.cutline.exec.coordinator.QueryEngine;
 import io.cutline.server.drill.DrillWhenLoaded;
-import io.cutline.server.http.Door;
+import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Router;
@@ -27,8 +27,8 @@ import io.cutline.server.rest.UserEndpoints;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.Security;
 import io.cutline.sql.session.SqlService;
-import io.cutline.view.ReuseSettings;
-import io.cutline.view.ReusingEngine;
+import io.cutline.view.ViewEngine;
+import io.cutline.view.ViewSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -66,8 +66,8 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final ClusterNode cluster;
     private final CutService cuts;
-    private final JoinService engine;
-    private final ReusingEngine reuse;
+    private final QueryEngine engine;
+    private final ViewEngine views;
     private final SqlService sessions;
 
     private Node(NodeConfig config) throws IOException {
@@ -77,20 +77,20 @@ public final class Node implements AutoCloseable {
                 cluster.detours(),
                 cutThread,
                 cluster.catalog(),
-                cluster.bulletin(),
+                cluster.metadataBlob(),
                 cluster.data(),
                 cluster.data(),
                 new SecureRandom());
-        var host = new JoinService.Host(
+        var host = new QueryEngine.Host(
                 cluster.transport(),
                 queryThread,
                 cluster.catalog(),
                 cluster.data(),
                 cluster.shardStore(),
                 config.data().resolve("spill"));
-        engine = new JoinService(host, JoinSettings.fromSystem(), meters);
-        reuse = new ReusingEngine(engine, host, ReuseSettings.fromSystem(), cuts::keep, meters);
-        sessions = new SqlService(cluster.catalog(), cuts, reuse, queryThread, InstantSource.system());
+        engine = new QueryEngine(host, EngineSettings.fromSystem(), meters);
+        views = new ViewEngine(engine, host, ViewSettings.fromSystem(), cuts::keep, meters);
+        sessions = new SqlService(cluster.catalog(), cuts, views, queryThread, InstantSource.system());
     }
 
     /**
@@ -122,7 +122,7 @@ public final class Node implements AutoCloseable {
         LOG.info("stopping");
         ports.drain(TIME_TO_ANSWER);
         ports.close();
-        reuse.close();
+        views.close();
         drills.close();
         engine.close();
         cutThread.close();
@@ -149,7 +149,7 @@ public final class Node implements AutoCloseable {
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(
                 http,
-                new HttpProtocol(routes(security), bodies, meters, door(http, security)),
+                new HttpProtocol(routes(security), bodies, meters, authenticator(http, security)),
                 Thread.ofPlatform().name("http-", 0).daemon().factory());
         LOG.info(
                 "{} listens: http {}, sql {}, transport {}",
@@ -159,15 +159,15 @@ public final class Node implements AutoCloseable {
                 config.transport());
     }
 
-    private Door door(InetSocketAddress http, Optional<Security> security) {
+    private Authenticator authenticator(InetSocketAddress http, Optional<Security> security) {
         if (security.isPresent()) {
-            return new Door.Locked(security.get());
+            return new Authenticator.Locked(security.get());
         }
         if (http.getAddress().isLoopbackAddress()) {
-            return new Door.Loopback(config.http().replaceFirst(":\\d+$", ""));
+            return new Authenticator.Loopback(config.http().replaceFirst(":\\d+$", ""));
         }
         LOG.warn("there are no passwords: anyone who can reach these ports can read and write everything");
-        return new Door.Open();
+        return new Authenticator.Open();
     }
 
     private Router routes(Optional<Security> security) {

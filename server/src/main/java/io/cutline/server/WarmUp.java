@@ -2,8 +2,8 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
-import io.cutline.sql.session.Rehearsal;
 import io.cutline.sql.session.SqlService;
 import java.time.Duration;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ final class WarmUp {
 
     /** Rehearses what the seeds have just run. In a new or idle cluster that is nothing, and takes no time. */
     static void run(ClusterNode cluster, List<String> seeds, SqlService sql) {
-        cluster.transport().serve(Rehearsal.RECENT, (_, _) -> CompletableFuture.completedFuture(sql.recentQueries()));
+        cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(sql.recentQueries()));
         Thread.ofPlatform().name("warm-up").daemon().start(sql::warmUp);
         List<RecentQueries.Sample> samples = ask(cluster, seeds);
         if (!samples.isEmpty()) {
@@ -43,7 +43,7 @@ final class WarmUp {
         List<CompletableFuture<List<RecentQueries.Sample>>> replies = seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
-                        .callAddress(seed, Rehearsal.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
+                        .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
                         .handle((reply, failure) -> failure == null ? reply.all() : List.<RecentQueries.Sample>of()))
                 .toList();
         return replies.stream()

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 /**
  * Says of a value that it is surely not in a set, or that it may be. Whoever acts on "may be" must compare the real values.
  *
- * <p>A value sets one bit in each half of four adjacent words, so a test misses the CPU's cache once. About one stranger in
+ * <p>A value sets one bit in each half of four adjacent words, so a test misses the CPU's cache once. About one false positive in
  * 5,000 passes, and so does text that shares its 32-bit hash with a member. Once it is filled, any thread may test it.
  */
 public final class BloomFilter {
@@ -38,12 +38,12 @@ public final class BloomFilter {
 
     private final long[] words;
 
-    /** More keys than expected, or than the 45 million that fill its largest size, only let more strangers pass. */
+    /** More keys than expected, or than the 45 million that fill its largest size, only let more false positives pass. */
     public BloomFilter(long expectedKeys) {
         this(expectedKeys, BITS_PER_KEY);
     }
 
-    /** With 8 bits a key, one stranger in thirty passes. */
+    /** With 8 bits a key, one false positive in thirty passes. */
     public BloomFilter(long expectedKeys, int bitsPerKey) {
         int blocks = Math.clamp(expectedKeys * bitsPerKey / (BLOCK_WORDS * Long.SIZE), 1, MOST_BLOCKS);
         words = new long[BLOCK_WORDS * blocks];
@@ -77,7 +77,7 @@ public final class BloomFilter {
     /** @param hash of a value, as {@link Values#hash} gives it */
     public boolean mayContain(long hash) {
         int block = blockOf(hash);
-        // Nine strangers in ten fail at the first word.
+        // Nine false positives in ten fail at the first word.
         for (int i = 0; i < BLOCK_WORDS; i++) {
             if ((bits(hash, i) & ~words[block + i]) != 0) {
                 return false;

@@ -16,14 +16,14 @@ import java.util.stream.IntStream;
  * @param filter rows for which this is true. None of its conjuncts has more {@linkplain #termsIn terms} than the index's
  *     {@code max_terms_count}
  * @param terms and whose values are in every one of these lists
- * @param sieves and pass every one of these
+ * @param bloomPredicates and pass every one of these
  * @param since present for a scan of {@link #changes}
  */
 public record ScanSpec(
         List<Column> columns,
         Expr filter,
         List<Terms> terms,
-        List<Sieve> sieves,
+        List<BloomPredicate> bloomPredicates,
         List<Integer> output,
         Optional<Since> since) {
     /**
@@ -61,10 +61,10 @@ public record ScanSpec(
     }
 
     public ScanSpec withTerms(List<Terms> others) {
-        return new ScanSpec(columns, filter, others, sieves, output, since);
+        return new ScanSpec(columns, filter, others, bloomPredicates, output, since);
     }
 
-    public ScanSpec withSieves(List<Sieve> others) {
+    public ScanSpec withBloomPredicates(List<BloomPredicate> others) {
         return new ScanSpec(columns, filter, terms, others, output, since);
     }
 
@@ -72,7 +72,7 @@ public record ScanSpec(
     public record Since(long[] seqNos) {}
 
     /** Admits the values that a filter may contain, and never NULL. It has no terms, so the cap on them does not apply. */
-    public record Sieve(int column, BloomFilter filter) {}
+    public record BloomPredicate(int column, BloomFilter filter) {}
 
     /**
      * @param values distinct, of the column's type, none of them NULL, and no more than the index's {@code max_terms_count}

@@ -10,7 +10,7 @@ import java.util.Optional;
 public interface Scanner {
     /**
      * Gives the matching rows whose sequence numbers are above {@code afterSeqNo}, in rising order of those numbers. Every
-     * copy has the same order, so a scan that stopped here can go on elsewhere. No page is empty.
+     * replica has the same order, so a scan that stopped here can go on elsewhere. No page is empty.
      *
      * @return the rows visited: all that a column scan or a posting list touched
      */

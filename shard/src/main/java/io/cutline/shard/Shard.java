@@ -6,16 +6,16 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * One copy of one shard. Copies that apply the same log entries give the same results and the same numbers.
+ * One replica of one shard. Replicas that apply the same log entries give the same results and the same numbers.
  *
  * <p>One thread at a time applies entries. Any thread may do the rest. The caller keeps the write-ahead log: after a
  * crash the shard holds its last commit.
  */
 public interface Shard extends AutoCloseable {
-    /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every copy. */
+    /** A log entry's place, and its leader's wall clock, by which tombstones expire alike on every replica. */
     record Stamp(long logIndex, long term, long timeMillis) {}
 
-    /** Applies an entry's writes in order. A bad document fails alone. Throws only when this copy is unusable. */
+    /** Applies an entry's writes in order. A bad document fails alone. Throws only when this replica is unusable. */
     List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException;
 
     /** The newest entry applied, or -1. A replay of the log skips entries up to it. */

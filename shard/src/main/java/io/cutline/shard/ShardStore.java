@@ -13,7 +13,7 @@ public interface ShardStore extends AutoCloseable {
     /**
      * Opens the shard in a folder, or creates it where the folder has no commit. Checks every checksum first.
      *
-     * @param onFailure told once if background work finds the copy unusable
+     * @param onFailure told once if background work finds the replica unusable
      * @throws org.apache.lucene.index.CorruptIndexException for any damaged or missing file
      */
     Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException;

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Stands in for a Raft group of three. The committed entries are one true list, but each copy learns of entries and
+ * Stands in for a Raft group of three. The committed entries are one true list, but each replica learns of entries and
  * of terms only by messages, so a deposed leader goes on believing that it leads.
  */
 public final class ModelLog<T> {
@@ -24,7 +24,7 @@ public final class ModelLog<T> {
     private final List<String> members;
     private final List<T> committed = new ArrayList<>();
     private final Map<String, Long> seenTerms = new HashMap<>();
-    private final Map<String, Copy> copies = new HashMap<>();
+    private final Map<String, Replica> replicas = new HashMap<>();
     private long term;
     private Optional<String> leader = Optional.empty();
 
@@ -46,14 +46,14 @@ public final class ModelLog<T> {
         return committed;
     }
 
-    /** Starts a process's copy. It is told how many entries it has applied, each time that this rises. */
-    public Copy open(SimNode node, Consumer<Integer> onApplied) {
-        Copy copy = new Copy(node, onApplied);
-        copies.put(node.self(), copy);
-        return copy;
+    /** Starts a process's replica. It is told how many entries it has applied, each time that this rises. */
+    public Replica open(SimNode node, Consumer<Integer> onApplied) {
+        Replica replica = new Replica(node, onApplied);
+        replicas.put(node.self(), replica);
+        return replica;
     }
 
-    /** As when an operator forces a copy that lags to go on: the later entries are lost, and terms are skipped. */
+    /** As when an operator forces a replica that lags to go on: the later entries are lost, and terms are skipped. */
     public void force(int entriesKept, long termsSkipped) {
         committed.subList(entriesKept, committed.size()).clear();
         term += termsSkipped;
@@ -65,11 +65,11 @@ public final class ModelLog<T> {
         leader = Optional.of(candidate);
         seenTerms.put(candidate, won);
         seenTerms.put(voter, won);
-        Copy copy = copies.get(candidate);
+        Replica replica = replicas.get(candidate);
         int inherited = committed.size();
-        copy.node.schedule(Duration.ofMillis(sim.random().nextInt(100)), () -> {
-            copy.applyThrough(inherited);
-            copy.ledTerm = Math.max(copy.ledTerm, won);
+        replica.node.schedule(Duration.ofMillis(sim.random().nextInt(100)), () -> {
+            replica.applyThrough(inherited);
+            replica.ledTerm = Math.max(replica.ledTerm, won);
         });
     }
 
@@ -79,13 +79,13 @@ public final class ModelLog<T> {
         sim.network().send(from, to, () -> seenTerms.merge(to, seen, Math::max));
     }
 
-    public final class Copy {
+    public final class Replica {
         private final SimNode node;
         private final Consumer<Integer> onApplied;
         private int applied;
         private long ledTerm = -1;
 
-        private Copy(SimNode node, Consumer<Integer> onApplied) {
+        private Replica(SimNode node, Consumer<Integer> onApplied) {
             this.node = node;
             this.onApplied = onApplied;
         }
@@ -104,7 +104,7 @@ public final class ModelLog<T> {
             }
         }
 
-        /** Gives the entry's place, once this copy has applied it. An entry may commit and its leader never hear. */
+        /** Gives the entry's place, once this replica has applied it. An entry may commit and its leader never hear. */
         public CompletableFuture<Integer> append(long inTerm, T entry) {
             AtomicInteger place = new AtomicInteger(-1);
             return askPeers(_ -> {
@@ -123,7 +123,7 @@ public final class ModelLog<T> {
             return askPeers(peer -> seenTerms.getOrDefault(peer, 0L) <= inTerm).handle((_, failure) -> failure == null);
         }
 
-        /** Completes when either peer has agreed, which makes a quorum with this copy. */
+        /** Completes when either peer has agreed, which makes a quorum with this replica. */
         private CompletableFuture<Void> askPeers(Predicate<String> agrees) {
             CompletableFuture<Void> quorum = new CompletableFuture<>();
             node.schedule(TIMEOUT, () -> quorum.completeExceptionally(new NoReply("any", "no quorum")));

@@ -8,7 +8,7 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.task.Fragment;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.Binding;
-import io.cutline.view.operator.Answer;
+import io.cutline.view.operator.MaterializedView;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +22,7 @@ record BoundQuery(Engine.Query query) {
     static Optional<BoundQuery> of(Engine.Query query) {
         Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
         Plan plan = bind(query.plan(), binding);
-        return Answer.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
+        return MaterializedView.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
     }
 
     /** Cheaper than the key, but it means nothing on another node. */
@@ -46,7 +46,7 @@ record BoundQuery(Engine.Query query) {
 
     /** Another plan without parameters, over the same indices at the same cut. */
     static Engine.Query with(Engine.Query query, Plan plan) {
-        return new Engine.Query(plan, List.of(), query.indices(), query.cut(), false, query.keyTravel());
+        return new Engine.Query(plan, List.of(), query.indices(), query.cut(), false, query.dynamicFilterMode());
     }
 
     private static Plan bind(Plan plan, Binding binding) {

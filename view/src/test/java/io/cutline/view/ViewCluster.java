@@ -4,7 +4,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
-import io.cutline.exec.coordinator.JoinSettings;
+import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.TestCluster;
 import io.cutline.plan.logical.Plan;
 import java.nio.file.Path;
@@ -14,23 +14,24 @@ import java.util.TreeMap;
 
 /** A test cluster whose nodes also keep views. */
 final class ViewCluster extends TestCluster {
-    private final Map<String, ReusingEngine> engines = new TreeMap<>();
+    private final Map<String, ViewEngine> engines = new TreeMap<>();
 
-    ViewCluster(Path folder, JoinSettings settings, ReuseSettings views) {
+    ViewCluster(Path folder, EngineSettings settings, ViewSettings views) {
         super(folder, settings);
         for (String node : NODES) {
-            engines.put(node, new ReusingEngine(engine(node), join(node), views, _ -> {}, meters(node)));
+            engines.put(node, new ViewEngine(engine(node), join(node), views, _ -> {}, meters(node)));
         }
     }
 
     /** Starts a query with the cache on. */
     Execution repeat(String node, Plan plan, List<Expr.Literal> params, Cut cut) {
-        return engines.get(node).start(new Engine.Query(plan, params, indices(), cut, true, Engine.KeyTravel.AUTO));
+        return engines.get(node)
+                .start(new Engine.Query(plan, params, indices(), cut, true, Engine.DynamicFilterMode.AUTO));
     }
 
     @Override
     public void close() {
-        engines.values().forEach(ReusingEngine::close);
+        engines.values().forEach(ViewEngine::close);
         super.close();
     }
 }

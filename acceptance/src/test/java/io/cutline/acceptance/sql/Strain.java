@@ -7,7 +7,7 @@ enum Strain {
     NONE,
     /** Nearly every table, aggregation and sort goes to disk. */
     SPILLING,
-    /** A driving side of two rows is divided among nodes. */
+    /** A build side of two rows is divided among nodes. */
     DIVIDED,
     /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. */
     MIXED,
@@ -17,14 +17,14 @@ enum Strain {
     Map<String, String> properties() {
         return switch (this) {
             case NONE -> Map.of();
-            case REUSED -> Map.of("cutline.reuse_eager", "true");
+            case REUSED -> Map.of("cutline.view_eager", "true");
             case SPILLING -> Map.of("cutline.spill_above", "256");
-            case DIVIDED -> Map.of("cutline.share_rows", "1");
+            case DIVIDED -> Map.of("cutline.task_rows", "1");
             case MIXED ->
                 Map.of(
                         "cutline.spill_above",
                         "16384",
-                        "cutline.share_rows",
+                        "cutline.task_rows",
                         "8",
                         "cutline.tree_above",
                         "1",
@@ -34,7 +34,7 @@ enum Strain {
     }
 
     /** Under strain, every other client sends all its keys as filters. */
-    String keyTravel(int client) {
+    String dynamicFilterMode(int client) {
         return this != NONE && this != REUSED && client % 2 == 0 ? "filter" : "auto";
     }
 }

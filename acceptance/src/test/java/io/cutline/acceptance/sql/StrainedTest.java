@@ -10,12 +10,12 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The handwritten cases and the random joins again, with key filters, spilling, divided joins and relays forced on them. */
+/** The handwritten cases and the random joins again, with key filters, spilling, partitioned joins and relays forced on them. */
 class StrainedTest {
     private static final int EXPLAINED = 60;
 
     @ParameterizedTest(name = "{0}")
-    @CsvSource({"DIVIDED,Share 2 of", "MIXED,bytes_spilled.:[1-9];Relays: [1-9]", "SPILLING,bytes_spilled.:[1-9]"})
+    @CsvSource({"DIVIDED,Task 2 of", "MIXED,bytes_spilled.:[1-9];Relays: [1-9]", "SPILLING,bytes_spilled.:[1-9]"})
     void everyAnswerEqualsPostgres(Strain strain, String signsOfStrain) throws IOException, SQLException {
         try (Twins twins = new Twins(strain)) {
             SqlCasesTest.run("tables", SqlCasesTest.FILES, Layout.ORDINARY, twins);

@@ -51,7 +51,7 @@ final class Twins implements AutoCloseable {
         strain.properties().forEach(builder::property);
         if (strain != Strain.NONE && strain != Strain.REUSED) {
             // A query that is asked again, to be explained, must take the same path again.
-            builder.property("cutline.reuse_memory", "0");
+            builder.property("cutline.view_memory", "0");
         }
         cluster = builder.start();
         indices = new Indices(cluster.rest(0));
@@ -115,7 +115,7 @@ final class Twins implements AutoCloseable {
             try (Connection ours = inZone(zone, cluster.connect(client % NODES));
                     Connection theirs = inZone(zone, postgres.connect())) {
                 awaitLoadedRows(ours);
-                sendKeys(ours, strain.keyTravel(client));
+                sendKeys(ours, strain.dynamicFilterMode(client));
                 for (int i = next.getAndIncrement(); i < results.length; i = next.getAndIncrement()) {
                     Query query = queries.get(i);
                     results[i] = new Comparison(query, query.run(ours), query.run(theirs));
@@ -146,7 +146,7 @@ final class Twins implements AutoCloseable {
 
     private static void sendKeys(Connection connection, String travel) throws SQLException {
         try (Statement statement = connection.createStatement()) {
-            statement.execute("SET cutline.key_travel = " + travel);
+            statement.execute("SET cutline.dynamic_filter_mode = " + travel);
         }
     }
 

@@ -48,13 +48,13 @@ class UpkeepTest {
                         .until(() -> Stream.of("n0", "n3", "n4").allMatch(node -> startedOn(cluster, node) == SHARDS));
                 cluster.awaitGreen();
                 writers.awaitProgress();
-                assertEveryCopyHas(cluster, writers.finishAndCount());
+                assertEveryReplicaHas(cluster, writers.finishAndCount());
             }
         }
     }
 
     @Test
-    void aDamagedCopyIsRebuiltAndAForeignFolderIsRefused() throws Exception {
+    void aDamagedReplicaIsRebuiltAndAForeignFolderIsRefused() throws Exception {
         try (LocalCluster cluster = LocalCluster.ofNodes(3).heap("512m").start()) {
             cluster.rest(0).put("/things", INDEX).require();
             try (Writers writers = new Writers(cluster.rest(0), "things")) {
@@ -63,7 +63,7 @@ class UpkeepTest {
                 damageLargestShardFile(Path.of(cluster.node(1).data()));
                 cluster.startNode(1);
                 cluster.awaitGreen();
-                assertThat(cluster.dir().resolve("n1.log")).content().contains("Setting aside the damaged copy");
+                assertThat(cluster.dir().resolve("n1.log")).content().contains("Setting aside the damaged replica");
 
                 cluster.kill(2);
                 try (LocalCluster other = LocalCluster.ofNodes(3).heap("256m").start()) {
@@ -77,7 +77,7 @@ class UpkeepTest {
                 cluster.startNode(2);
                 cluster.awaitGreen();
                 writers.awaitProgress();
-                assertEveryCopyHas(cluster, writers.finishAndCount());
+                assertEveryReplicaHas(cluster, writers.finishAndCount());
             }
         }
     }
@@ -117,18 +117,18 @@ class UpkeepTest {
         }
     }
 
-    private static void assertEveryCopyHas(LocalCluster cluster, long documents) {
+    private static void assertEveryReplicaHas(LocalCluster cluster, long documents) {
         eventually()
                 .untilAsserted(() -> assertThat(shards(cluster)
-                                .mapToLong(copy -> copy.path("docs").asLong())
+                                .mapToLong(replica -> replica.path("docs").asLong())
                                 .sum())
                         .isEqualTo(3 * documents));
     }
 
     private static long startedOn(LocalCluster cluster, String node) {
         return shards(cluster)
-                .filter(copy -> copy.path("node").asText().equals(node)
-                        && copy.path("state").asText().equals("STARTED"))
+                .filter(replica -> replica.path("node").asText().equals(node)
+                        && replica.path("state").asText().equals("STARTED"))
                 .count();
     }
 

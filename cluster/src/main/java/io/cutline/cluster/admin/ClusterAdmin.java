@@ -5,8 +5,8 @@ import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.cluster.placement.Layout;
-import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
@@ -61,21 +61,21 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     private final MetadataClient metadata;
     private final Supplier<Optional<Roster>> roster;
-    private final CopyCalls copies;
-    private final Census census;
+    private final ReplicaCalls replicas;
+    private final StatusCollector statusCollector;
     private final Documents documents;
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
     public ClusterAdmin(
             MetadataClient metadata,
             Supplier<Optional<Roster>> roster,
-            CopyCalls copies,
-            Census census,
+            ReplicaCalls replicas,
+            StatusCollector statusCollector,
             Documents documents) {
         this.metadata = metadata;
         this.roster = roster;
-        this.copies = copies;
-        this.census = census;
+        this.replicas = replicas;
+        this.statusCollector = statusCollector;
         this.documents = documents;
     }
 
@@ -83,7 +83,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
         return run(() -> {
             IndexRules.checkName(name);
-            List<GroupInfo> groups = Layout.groups(awaitFounders(), settings, new SecureRandom());
+            List<GroupInfo> groups = InitialPlacement.groups(awaitFounders(), settings, new SecureRandom());
             change(new Command.CreateIndex(
                     new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
             awaitOpen(name);
@@ -157,14 +157,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             }
             IndexInfo index = state.requireIndex(name);
             Survey survey =
-                    new Survey(state, true, copies.ask(state.nodes().keySet()).get());
+                    new Survey(state, true, replicas.ask(state.nodes().keySet()).get());
             RandomGenerator random = new SecureRandom();
             List<GroupChange> changes = index.groups().stream()
                     .filter(group -> group.started() && survey.leader(group).isEmpty())
                     .map(group -> new GroupChange(
                             group,
                             survey.survivors(group).isEmpty()
-                                    ? Layout.replacement(state, index.settings(), group, random)
+                                    ? InitialPlacement.replacement(state, index.settings(), group, random)
                                     : group.rescuedOn(survey.survivors(group))))
                     .toList();
             LOG.warn("An operator accepts a loss of writes to index [{}]: {}", name, changes);
@@ -180,13 +180,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */
     private void force(GroupInfo group, long version) throws InterruptedException, ExecutionException {
-        if (copies.ask(group.members()).get().values().stream()
+        if (replicas.ask(group.members()).get().values().stream()
                         .filter(report -> report.stateVersion() >= version)
                         .count()
                 < group.members().size()) {
             throw ErrorCode.UNAVAILABLE.error("not all of ", group.members(), " have the new epoch yet: try again");
         }
-        copies.force(group.id(), group.members()).get();
+        replicas.force(group.id(), group.members()).get();
     }
 
     @Override
@@ -218,19 +218,19 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             Set<String> nodes = new TreeSet<>(metadata.state().nodes().keySet());
             nodes.addAll(group.hosts());
             Survey survey =
-                    new Survey(metadata.state(), false, copies.ask(nodes).get());
+                    new Survey(metadata.state(), false, replicas.ask(nodes).get());
             List<String> survivors = survey.survivors(group);
             if (survey.leader(group).isPresent()) {
                 throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");
             }
             if (survivors.isEmpty()) {
                 throw ErrorCode.UNAVAILABLE.error(
-                        "none of ", group.hosts(), " answers with an intact copy of the metadata");
+                        "none of ", group.hosts(), " answers with an intact replica of the metadata");
             }
             LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
-            copies.force(group.id(), survivors).get();
+            replicas.force(group.id(), survivors).get();
             long lastVersion = survey.reports().values().stream()
-                    .mapToLong(CopyCalls.NodeReport::stateVersion)
+                    .mapToLong(ReplicaCalls.NodeReport::stateVersion)
                     .max()
                     .orElse(0);
             change(new Command.SetVoters(group.rescuedOn(survivors), lastVersion + SKIPPED_VERSIONS));
@@ -244,7 +244,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         List<String> nodes = state.nodes().keySet().stream()
                 .filter(node -> !current || state.isUp(node))
                 .toList();
-        return new Survey(state, current, census.ask(nodes).get());
+        return new Survey(state, current, statusCollector.ask(nodes).get());
     }
 
     /** Gives the version of a state that shows the change. */
@@ -266,7 +266,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         return metadata.spread(metadata.state().version()).get().requireIndex(name);
     }
 
-    /** A cluster that has just formed lists its founders one by one, and an index made meanwhile would lack copies. */
+    /** A cluster that has just formed lists its founders one by one, and an index made meanwhile would lack replicas. */
     private ClusterState awaitFounders() throws InterruptedException, ExecutionException {
         long start = System.nanoTime();
         ClusterState state = metadata.syncPatiently().get();

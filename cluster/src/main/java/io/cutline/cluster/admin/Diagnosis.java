@@ -1,8 +1,8 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.cluster.placement.Layout;
-import io.cutline.cluster.raft.RaftCopy;
-import io.cutline.cluster.recovery.CopyReport;
+import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
@@ -19,7 +19,7 @@ final class Diagnosis {
     private final ClusterState state;
     private final List<String> fatal = new ArrayList<>();
     private final List<String> lesser = new ArrayList<>();
-    private final List<Health.Copy> copies = new ArrayList<>();
+    private final List<Health.Replica> replicas = new ArrayList<>();
 
     private Diagnosis(Survey survey) {
         this.survey = survey;
@@ -35,7 +35,7 @@ final class Diagnosis {
             int nodes = (int) state.nodes().values().stream()
                     .filter(node -> node.up() && !node.draining())
                     .count();
-            examine("the metadata", state.metadata(), Layout.votersAmong(nodes));
+            examine("the metadata", state.metadata(), InitialPlacement.votersAmong(nodes));
         } else {
             fatal.add("the metadata has no leader that this node can reach");
         }
@@ -48,7 +48,7 @@ final class Diagnosis {
                 state,
                 survey.reports().keySet(),
                 survey.leader(state.metadata()),
-                List.copyOf(copies),
+                List.copyOf(replicas),
                 Stream.concat(fatal.stream(), lesser.stream()).toList());
     }
 
@@ -62,10 +62,10 @@ final class Diagnosis {
                     wanted);
             for (int shard = group.firstShard(); group.holds(shard); shard++) {
                 for (String node : group.hosts()) {
-                    copies.add(copy(index, group, shard, node));
+                    replicas.add(replica(index, group, shard, node));
                 }
                 for (int missing = group.hosts().size(); missing < wanted; missing++) {
-                    copies.add(unassigned(index, shard));
+                    replicas.add(unassigned(index, shard));
                 }
             }
         }
@@ -76,14 +76,15 @@ final class Diagnosis {
             fatal.add(what + ": no leader");
         }
         if (group.members().size() < wanted) {
-            lesser.add("%s: %d of %d copies".formatted(what, group.members().size(), wanted));
+            lesser.add("%s: %d of %d replicas".formatted(what, group.members().size(), wanted));
         }
-        // While a copy moves, either set of nodes will do.
+        // While a replica moves, either set of nodes will do.
         if (group.target().size() < group.members().size()
                 || !group.target().stream().allMatch(node -> survey.isStarted(group, node))) {
             group.members().stream()
                     .filter(node -> !survey.isStarted(group, node))
-                    .forEach(node -> lesser.add("%s: the copy on %s %s".formatted(what, node, ailment(group, node))));
+                    .forEach(
+                            node -> lesser.add("%s: the replica on %s %s".formatted(what, node, ailment(group, node))));
         }
     }
 
@@ -92,37 +93,37 @@ final class Diagnosis {
             return "does not answer";
         }
         return survey.report(group, node)
-                .map(CopyReport::trouble)
+                .map(ReplicaReport::trouble)
                 .filter(trouble -> !trouble.isEmpty())
                 .map(trouble -> "is in trouble: " + trouble)
                 .or(() -> survey.running(group, node)
-                        .map(running -> running.status().role() == RaftCopy.Role.DOUBTFUL
+                        .map(running -> running.status().role() == RaftReplica.Role.RECOVERING
                                 ? "has restarted, and waits for its peers to vouch for it"
                                 : "has not caught up"))
                 .orElse("is not open yet");
     }
 
-    private Health.Copy copy(IndexInfo index, GroupInfo group, int shard, String node) {
+    private Health.Replica replica(IndexInfo index, GroupInfo group, int shard, String node) {
         if (!survey.reports().containsKey(node)) {
             return unassigned(index, shard);
         }
-        Health.CopyState copyState = !survey.isStarted(group, node)
-                ? Health.CopyState.INITIALIZING
-                : group.target().contains(node) ? Health.CopyState.STARTED : Health.CopyState.RELOCATING;
+        Health.ReplicaState replicaState = !survey.isStarted(group, node)
+                ? Health.ReplicaState.INITIALIZING
+                : group.target().contains(node) ? Health.ReplicaState.STARTED : Health.ReplicaState.RELOCATING;
         OptionalLong docs = survey.running(group, node).stream()
                 .mapToLong(running -> running.documentCounts()[shard - group.firstShard()])
                 .findFirst();
-        return new Health.Copy(
+        return new Health.Replica(
                 index.name(),
                 shard,
                 Optional.of(node),
                 survey.leader(group).equals(Optional.of(node)),
-                copyState,
+                replicaState,
                 docs);
     }
 
-    private static Health.Copy unassigned(IndexInfo index, int shard) {
-        return new Health.Copy(
-                index.name(), shard, Optional.empty(), false, Health.CopyState.UNASSIGNED, OptionalLong.empty());
+    private static Health.Replica unassigned(IndexInfo index, int shard) {
+        return new Health.Replica(
+                index.name(), shard, Optional.empty(), false, Health.ReplicaState.UNASSIGNED, OptionalLong.empty());
     }
 }

@@ -1,7 +1,7 @@
 package io.cutline.cluster.admin;
 
-import io.cutline.cluster.recovery.CopyCalls;
-import io.cutline.cluster.recovery.CopyReport;
+import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import java.util.Comparator;
@@ -10,23 +10,23 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What the nodes said of their copies, all after one question was put.
+ * What the nodes said of their replicas, all after one question was put.
  *
  * @param current whether the metadata's leader vouched for {@code state}
  */
-record Survey(ClusterState state, boolean current, Map<String, CopyCalls.NodeReport> reports) {
-    Optional<CopyReport> report(GroupInfo group, String node) {
+record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.NodeReport> reports) {
+    Optional<ReplicaReport> report(GroupInfo group, String node) {
         return Optional.ofNullable(reports.get(node))
-                .map(report -> report.copies().get(group.id()));
+                .map(report -> report.replicas().get(group.id()));
     }
 
-    Optional<CopyReport.Running> running(GroupInfo group, String node) {
-        return report(group, node).flatMap(CopyReport::running);
+    Optional<ReplicaReport.Running> running(GroupInfo group, String node) {
+        return report(group, node).flatMap(ReplicaReport::running);
     }
 
     Optional<String> leader(GroupInfo group) {
         return group.hosts().stream()
-                .filter(node -> report(group, node).filter(CopyReport::leads).isPresent())
+                .filter(node -> report(group, node).filter(ReplicaReport::leads).isPresent())
                 .max(Comparator.comparingLong(
                         node -> running(group, node).orElseThrow().status().term()));
     }
@@ -40,9 +40,9 @@ record Survey(ClusterState state, boolean current, Map<String, CopyCalls.NodeRep
                 .toList();
     }
 
-    /** Whether the node's copy leads, or is a sound voter that keeps up with the leader. */
+    /** Whether the node's replica leads, or is a sound voter that keeps up with the leader. */
     boolean isStarted(GroupInfo group, String node) {
-        Optional<CopyReport> report = report(group, node).filter(CopyReport::intact);
+        Optional<ReplicaReport> report = report(group, node).filter(ReplicaReport::intact);
         return report.isPresent()
                 && leader(group)
                         .flatMap(leader -> running(group, leader))

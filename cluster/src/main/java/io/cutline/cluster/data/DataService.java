@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.CorruptCopyException;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -34,7 +34,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
 
-/** The copies of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
+/** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
     /** The pauses of one checkpoint together. Without them, flushes, fsyncs and the merges that follow come in a burst. */
@@ -43,7 +43,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private static final Duration MAX_PAUSE_BETWEEN_COMMITS = Duration.ofMillis(100);
 
     /** A small shard's commit mostly waits for its syncs. */
-    private static final int HURRIED_COPIES_AT_ONCE = 8;
+    private static final int HURRIED_REPLICAS_AT_ONCE = 8;
 
     private static final int MAX_QUEUED_REQUESTS = 10_000;
 
@@ -53,7 +53,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final ShardStore store;
     private final WriteAdmission admission;
     private final InstantSource wallClock;
-    private final Map<UUID, GroupCopy> copies = new ConcurrentHashMap<>();
+    private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
     private final AtomicInteger hurried = new AtomicInteger();
     private final ThreadScheduler holds = new ThreadScheduler("holds");
@@ -93,14 +93,14 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     /**
-     * Opens a copy, empty if the folder is. It serves until it is closed.
+     * Opens a replica, empty if the folder is. It serves until it is closed.
      *
-     * @param onFailure told, perhaps more than once, that the copy must be closed. CorruptCopyException means rebuild it
-     * @throws CorruptCopyException if its files are damaged
+     * @param onFailure told, perhaps more than once, that the replica must be closed. CorruptReplicaException means rebuild it
+     * @throws CorruptReplicaException if its files are damaged
      */
-    public GroupCopy open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
+    public GroupReplica open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
             throws IOException {
-        Consumer<Throwable> failed = cause -> onFailure.accept(asCopyFailure(cause));
+        Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
         IndexSettings settings = index.settings();
         GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
                 shardFolder,
@@ -109,30 +109,30 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         Timeline timeline = new Timeline(holds);
         GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
         try {
-            RaftCopy raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
+            RaftReplica raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
             GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, wallClock);
-            GroupCopy copy =
-                    new GroupCopy(machine, timeline, raft, leader, failed, closed -> copies.remove(group.id(), closed));
-            copies.put(group.id(), copy);
-            return copy;
+            GroupReplica replica = new GroupReplica(
+                    machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
+            replicas.put(group.id(), replica);
+            return replica;
         } catch (IOException | RuntimeException e) {
             machine.close();
             throw e;
         }
     }
 
-    private static Throwable asCopyFailure(Throwable failure) {
+    private static Throwable asReplicaFailure(Throwable failure) {
         for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof CorruptIndexException || cause instanceof CorruptCopyException) {
-                return new CorruptCopyException(cause.getMessage(), failure);
+            if (cause instanceof CorruptIndexException || cause instanceof CorruptReplicaException) {
+                return new CorruptReplicaException(cause.getMessage(), failure);
             }
         }
         return failure;
     }
 
     /**
-     * Checkpoints every copy without pauses and several at a time, so that the next start has little to replay. The caller
-     * need not wait: a copy that is closed meanwhile keeps its last checkpoint.
+     * Checkpoints every replica without pauses and several at a time, so that the next start has little to replay. The caller
+     * need not wait: a replica that is closed meanwhile keeps its last checkpoint.
      */
     public CompletableFuture<Void> checkpointNow() {
         hurried.incrementAndGet();
@@ -142,20 +142,21 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private void checkpointTogether() {
         try (ExecutorService threads = Executors.newFixedThreadPool(
-                HURRIED_COPIES_AT_ONCE,
+                HURRIED_REPLICAS_AT_ONCE,
                 Thread.ofPlatform().name("checkpoints-", 0).daemon().factory())) {
-            copies.values().forEach(copy -> threads.execute(() -> copy.checkpoint(() -> {})));
+            replicas.values().forEach(replica -> threads.execute(() -> replica.checkpoint(() -> {})));
         }
     }
 
     private void checkpoint() {
-        int shards = copies.values().stream().mapToInt(GroupCopy::shardCount).sum();
+        int shards =
+                replicas.values().stream().mapToInt(GroupReplica::shardCount).sum();
         long pauseNanos =
                 Math.min(MAX_PAUSE_BETWEEN_COMMITS.toNanos(), SPREAD_COMMITS_OVER.toNanos() / Math.max(1, shards));
-        for (GroupCopy copy : copies.values()) {
+        for (GroupReplica replica : replicas.values()) {
             // A hurried checkpoint is waiting for this thread, and takes the rest.
             if (hurried.get() == 0) {
-                copy.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos));
+                replica.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos));
             }
         }
     }
@@ -165,37 +166,37 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         for (IndexInfo known : catalog.state().indices().values()) {
             if (known.uuid().equals(index) && known.epoch() == epoch) {
                 GroupInfo group = known.groupOf(shard);
-                GroupCopy copy = copies.get(group.id());
+                GroupReplica replica = replicas.get(group.id());
                 boolean placedHere =
                         group.members().contains(self) || group.target().contains(self);
-                return copy != null && placedHere && copy.isReadable() && !copy.wasLeftBehindBy(group, self)
-                        ? Optional.of(copy.shard(shard))
+                return replica != null && placedHere && replica.isReadable() && !replica.wasLeftBehindBy(group, self)
+                        ? Optional.of(replica.shard(shard))
                         : Optional.empty();
             }
         }
         return Optional.empty();
     }
 
-    /** The most entries that any copy here knows to be committed, and has not applied. */
+    /** The most entries that any replica here knows to be committed, and has not applied. */
     public long lagInEntries() {
-        return copies.values().stream()
-                .map(copy -> copy.raft().status())
+        return replicas.values().stream()
+                .map(replica -> replica.raft().status())
                 .mapToLong(status -> status.commitIndex() - status.appliedIndex())
                 .reduce(0, Math::max);
     }
 
     @Override
     public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
-        GroupCopy copy = copies.get(group);
-        boolean speaks = copy != null
+        GroupReplica replica = replicas.get(group);
+        boolean speaks = replica != null
                 && catalog.state()
                         .dataGroups()
-                        .noneMatch(now -> now.id().equals(group) && copy.wasLeftBehindBy(now, self));
+                        .noneMatch(now -> now.id().equals(group) && replica.wasLeftBehindBy(now, self));
         if (!speaks) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return copy.committedAt(early, late).thenApply(answer -> {
-            if (answer.isEmpty() && copy.raft().role() == RaftCopy.Role.LEADER) {
+        return replica.committedAt(early, late).thenApply(answer -> {
+            if (answer.isEmpty() && replica.raft().role() == RaftReplica.Role.LEADER) {
                 refusals.increment();
             }
             return answer;
@@ -208,16 +209,18 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     }
 
     private GroupCalls.Leading leading(UUID group) {
-        return Optional.ofNullable(copies.get(group)).map(GroupCopy::leading).orElseGet(GroupCalls.Leading.No::new);
+        return Optional.ofNullable(replicas.get(group))
+                .map(GroupReplica::leading)
+                .orElseGet(GroupCalls.Leading.No::new);
     }
 
     private CompletableFuture<GroupCalls.Reply> enqueue(GroupCalls.Request request) {
-        GroupCopy copy = copies.get(request.group());
-        if (copy == null) {
+        GroupReplica replica = replicas.get(request.group());
+        if (replica == null) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
         try {
-            return CompletableFuture.supplyAsync(() -> copy.answer(request), requests)
+            return CompletableFuture.supplyAsync(() -> replica.answer(request), requests)
                     .thenCompose(reply -> reply);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.Refused(
@@ -225,7 +228,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
     }
 
-    /** Close the copies first. */
+    /** Close the replicas first. */
     @Override
     public void close() {
         checkpoints.shutdown();

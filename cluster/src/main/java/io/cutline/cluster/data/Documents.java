@@ -40,7 +40,7 @@ public final class Documents {
     Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-        context = new LeaderCall.Context(relays, scheduler, catalog, new Leaders(relays, scheduler));
+        context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler));
     }
 
     /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
@@ -113,10 +113,10 @@ public final class Documents {
     }
 
     private CompletableFuture<List<WriteResult>> apply(IndexInfo index, GroupInfo group, List<Routed> byShard) {
-        List<Entry.ShardWrites> shards = new ArrayList<>();
+        List<WriteEntry.ShardWrites> shards = new ArrayList<>();
         for (Routed routed : byShard) {
             if (shards.isEmpty() || shards.getLast().shard() != routed.shard()) {
-                shards.add(new Entry.ShardWrites(routed.shard(), new ArrayList<>()));
+                shards.add(new WriteEntry.ShardWrites(routed.shard(), new ArrayList<>()));
             }
             shards.getLast().writes().add(routed.write());
         }

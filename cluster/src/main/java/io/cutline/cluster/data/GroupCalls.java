@@ -9,7 +9,7 @@ import io.cutline.shard.WriteResult;
 import java.util.List;
 import java.util.UUID;
 
-/** The calls that reach a group's copies from any node. */
+/** The calls that reach a group's replicas from any node. */
 final class GroupCalls {
     static final Rpc<UUID, Leading> STATUS = Rpc.of("group.status", Rpc.Lane.CONTROL, UUID.class, Leading.class);
     static final Rpc<Request, Reply> REQUEST = Rpc.of("group.request", Rpc.Lane.WRITE, Request.class, Reply.class);
@@ -34,7 +34,7 @@ final class GroupCalls {
 
     sealed interface Operation {
         @Tag(0)
-        record Apply(UUID id, Mapping mapping, List<Entry.ShardWrites> shards) implements Operation {}
+        record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {}
 
         @Tag(1)
         record Get(int shard, String id) implements Operation {}
@@ -47,7 +47,7 @@ final class GroupCalls {
         @Tag(0)
         record Done(Result result, long appliedIndex) implements Reply {}
 
-        /** This attempt had no effect, as the copy does not lead in that term. */
+        /** This attempt had no effect, as the replica does not lead in that term. */
         @Tag(1)
         record NotLeader() implements Reply {}
 

@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.raft.CorruptCopyException;
+import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.data.Mapping;
@@ -46,7 +46,7 @@ final class GroupFiles implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             close();
             if (e instanceof CorruptIndexException) {
-                throw new CorruptCopyException(e.getMessage(), e);
+                throw new CorruptReplicaException(e.getMessage(), e);
             }
             throw e;
         }
@@ -61,7 +61,7 @@ final class GroupFiles implements AutoCloseable {
             Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
             shards.add(opener.open(shardFolder, firstShard + i));
             if (shards.get(i).maxSeqNo() < checkpoint.seqNos()[i]) {
-                throw new CorruptCopyException(shardFolder + " lacks writes that it had committed", null);
+                throw new CorruptReplicaException(shardFolder + " lacks writes that it had committed", null);
             }
         }
     }
@@ -113,7 +113,7 @@ final class GroupFiles implements AutoCloseable {
             }
             whileOpen(() -> CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class));
         } catch (CorruptIndexException e) {
-            throw new CorruptCopyException(e.getMessage(), e);
+            throw new CorruptReplicaException(e.getMessage(), e);
         }
     }
 

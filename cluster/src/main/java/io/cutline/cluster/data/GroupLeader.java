@@ -7,7 +7,7 @@ import io.cutline.cluster.data.GroupCalls.Result;
 import io.cutline.cluster.data.RecentOutcomes.Recall;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.NotAppended;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
@@ -22,7 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Answers writes and real-time reads while a copy leads its group. Every answer passes through the timeline's hold. */
+/** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
     private final LeaderLog raft;
     private final GroupMachine machine;
@@ -53,16 +53,16 @@ final class GroupLeader {
     }
 
     GroupCalls.Leading leading() {
-        RaftCopy.Status status = raft.status();
-        return status.role() == RaftCopy.Role.LEADER
+        RaftReplica.Status status = raft.status();
+        return status.role() == RaftReplica.Role.LEADER
                 ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex())
                 : new GroupCalls.Leading.No();
     }
 
     /** May read from disk before it returns, and throws UncheckedIOException if that fails. */
     CompletableFuture<Reply> answer(Request request) {
-        RaftCopy.Status status = raft.status();
-        if (status.role() != RaftCopy.Role.LEADER || status.term() != request.term()) {
+        RaftReplica.Status status = raft.status();
+        if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
             return CompletableFuture.completedFuture(new Reply.NotLeader());
         }
         return switch (request.operation()) {
@@ -121,7 +121,8 @@ final class GroupLeader {
 
     private CompletableFuture<Reply> submit(long term, Operation.Apply apply) {
         Optional<Mapping> mapping = Optional.of(apply.mapping()).filter(sent -> sent.isNewerThan(machine.mapping()));
-        byte[] entry = Codec.of(Entry.class).encode(new Entry(apply.id(), wallClock.millis(), mapping, apply.shards()));
+        byte[] entry = Codec.of(WriteEntry.class)
+                .encode(new WriteEntry(apply.id(), wallClock.millis(), mapping, apply.shards()));
         int bytes = entry.length;
         Optional<Reply.Refused> refusal = admission.admit(bytes);
         if (refusal.isPresent()) {

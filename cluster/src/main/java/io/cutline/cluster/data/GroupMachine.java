@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
-/** Applies a group's log to its shards. A write gets its sequence number here, alike on every copy. */
+/** Applies a group's log to its shards. A write gets its sequence number here, alike on every replica. */
 final class GroupMachine implements Machine, AutoCloseable {
     private final Path folder;
     private final Path current;
@@ -58,11 +58,11 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     @Override
     public synchronized Outcome apply(Position position, byte[] bytes) throws IOException {
-        Entry entry = Codec.of(Entry.class).decode(bytes);
+        WriteEntry entry = Codec.of(WriteEntry.class).decode(bytes);
         entry.mapping().filter(sent -> sent.isNewerThan(mapping)).ifPresent(newer -> mapping = newer);
         Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
         List<WriteResult> results = new ArrayList<>();
-        for (Entry.ShardWrites part : entry.shards()) {
+        for (WriteEntry.ShardWrites part : entry.shards()) {
             Shard shard = files.shard(part.shard());
             if (position.index() > shard.appliedLogIndex()) {
                 results.addAll(shard.apply(stamp, mapping, part.writes()));
@@ -84,7 +84,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         return timeline.newest();
     }
 
-    /** As it was when this copy was opened. */
+    /** As it was when this replica was opened. */
     GroupInfo group() {
         return group;
     }

@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Reply;
-import io.cutline.cluster.data.Leaders.Leader;
+import io.cutline.cluster.data.LeaderCache.Leader;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
@@ -30,7 +30,7 @@ final class LeaderCall {
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
 
     /** What all calls from one node share. */
-    record Context(Relays relays, Scheduler scheduler, Catalog catalog, Leaders leaders) {}
+    record Context(Relays relays, Scheduler scheduler, Catalog catalog, LeaderCache leaders) {}
 
     private final Context context;
     private final IndexInfo index;
@@ -75,8 +75,8 @@ final class LeaderCall {
         } else if (timeLeft().isNegative()) {
             giveUp(lastProblem);
         } else if (operation instanceof GroupCalls.Operation.Apply
-                && context.catalog().state().awaitsSecondCopy(index, placement.get())) {
-            retry("it has one copy so far, and takes writes when it has two. Drain any node that is gone for good");
+                && context.catalog().state().awaitsSecondReplica(index, placement.get())) {
+            retry("it has one replica so far, and takes writes when it has two. Drain any node that is gone for good");
         } else if (leader.isPresent()) {
             send(leader.get());
         } else {
@@ -157,7 +157,7 @@ final class LeaderCall {
                 problem));
     }
 
-    /** The group as the newest metadata has it, since its copies may move during the call. */
+    /** The group as the newest metadata has it, since its replicas may move during the call. */
     private Optional<GroupInfo> placement() {
         return context.catalog()
                 .state()

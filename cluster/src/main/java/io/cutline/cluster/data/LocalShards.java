@@ -4,7 +4,7 @@ import io.cutline.shard.Shard;
 import java.util.Optional;
 import java.util.UUID;
 
-/** The copies on this node that may be read. A doubtful copy is not among them. */
+/** The replicas on this node that may be read. A recovering replica is not among them. */
 public interface LocalShards {
     Optional<Shard> shard(UUID index, int epoch, int shard);
 }

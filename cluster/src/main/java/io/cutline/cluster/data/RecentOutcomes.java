@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import java.util.UUID;
 
 /**
- * The outcomes of the last entries that a copy applied, by which a new leader tells whether a resent write took effect.
+ * The outcomes of the last entries that a replica applied, by which a new leader tells whether a resent write took effect.
  *
  * <p>It is not durable and need not be: it knows how far back it is complete, and says so when asked about anything older.
  */
@@ -31,7 +31,7 @@ final class RecentOutcomes {
     private long completeAfterIndex;
     private int weight;
 
-    /** Starts again from a state that this copy did not reach by applying entries. */
+    /** Starts again from a state that this replica did not reach by applying entries. */
     synchronized void restartAt(long logIndex) {
         outcomes.clear();
         weight = 0;

@@ -1,7 +1,7 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.LeaderLog;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * When one copy of a group committed each sequence number, and when it first gave that write away, by its own clock.
+ * When one replica of a group committed each sequence number, and when it first gave that write away, by its own clock.
  *
  * <p>Both times err on the safe side: a commit is noted after it happened, and a reveal before the reply leaves. Waiting
  * between the two, the hold, makes it likely that a cut's instant falls clear of both. Safety does not depend on the
@@ -110,11 +110,11 @@ public final class Timeline {
     /**
      * Numbers that hold for any real instant at which this node's clock read from {@code early} to {@code late}: every
      * write in them had been committed by then, and no later write had been revealed, here or by another leader. Empty
-     * if this copy cannot vouch for that.
+     * if this replica cannot vouch for that.
      */
     public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
-        RaftCopy.Status status = raft.status();
-        if (status.role() != RaftCopy.Role.LEADER) {
+        RaftReplica.Status status = raft.status();
+        if (status.role() != RaftReplica.Role.LEADER) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Optional<Vouched> vouched = lookBack(status.term(), early, late);

@@ -65,7 +65,7 @@ public final class Discovery implements AutoCloseable {
     private final Map<String, Hello> callers = new ConcurrentHashMap<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final CompletableFuture<Void> inCluster = new CompletableFuture<>();
-    /** Kept only in memory, so that no restart and no copy of a disk can found a cluster again. */
+    /** Kept only in memory, so that no restart and no replica of a disk can found a cluster again. */
     private final AtomicInteger requestsToFound = new AtomicInteger();
     /** By address, for the seeds whose last greeting failed. */
     private final Map<String, String> silentSeeds = new ConcurrentHashMap<>();
@@ -164,7 +164,7 @@ public final class Discovery implements AutoCloseable {
                 .distinct()
                 .toList();
         String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
-        actOn(new Round(
+        actOn(new DiscoveryRound(
                 hello(), List.of(), greet(List.of(address)).getFirst().stream().toList()));
     }
 
@@ -215,7 +215,7 @@ public final class Discovery implements AutoCloseable {
                     .toList();
             greet(voters).forEach(answer -> answer.ifPresent(others::add));
         }
-        Round round = new Round(hello(), answers, others);
+        DiscoveryRound round = new DiscoveryRound(hello(), answers, others);
         if (!joined) {
             round.refusal().ifPresent(refused::complete);
             complainOfWaiting();
@@ -248,7 +248,7 @@ public final class Discovery implements AutoCloseable {
         addresses.forEach(address -> answers.put(address, heard.next()));
     }
 
-    private void actOn(Round round) {
+    private void actOn(DiscoveryRound round) {
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
         justGreeted = peers.stream().map(Hello::name).collect(Collectors.toSet());
         metItsCluster = metItsCluster || !peers.isEmpty();
@@ -268,7 +268,7 @@ public final class Discovery implements AutoCloseable {
     }
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
-    private boolean hasListenedEnough(Roster known, Round round) {
+    private boolean hasListenedEnough(Roster known, DiscoveryRound round) {
         return !known.group().members().equals(List.of(self.name()))
                 || (round.everySeedAnswered() && thread.nanoTime() - startNanos > ALONE_AFTER.toNanos());
     }

@@ -1,7 +1,7 @@
 package io.cutline.cluster.disk;
 
 import io.cutline.cluster.raft.CheckedFile;
-import io.cutline.cluster.raft.CorruptCopyException;
+import io.cutline.cluster.raft.CorruptReplicaException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,8 +21,8 @@ import org.apache.lucene.util.IOUtils;
  *
  * <pre>
  * node, node.spare   the format, the node's name and its roster, twice
- * groups/UUID/       a copy of a group
- * damaged/UUID/      a copy that was set aside, until its successor has caught up
+ * groups/UUID/       a replica of a group
+ * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * spill/             the temporary files of queries
  * drill/             made-up data, while the node warms up
  * trash/             what is being deleted
@@ -56,7 +56,7 @@ public final class DataFolder implements AutoCloseable {
     }
 
     /** Whether a node has kept any part of a cluster there. The folder may be in use, or missing. */
-    public static boolean holdsCopies(Path root) throws IOException {
+    public static boolean holdsReplicas(Path root) throws IOException {
         Path groups = root.resolve("groups");
         return Files.isDirectory(groups) && !children(groups).isEmpty();
     }
@@ -80,7 +80,7 @@ public final class DataFolder implements AutoCloseable {
         syncAncestors();
         if (identity.isEmpty()) {
             if (!groups().isEmpty()) {
-                throw refusal("holds copies, but not the file that says whose they are");
+                throw refusal("holds replicas, but not the file that says whose they are");
             }
             write(new Identity(node, Optional.empty()));
         } else if (!identity.get().node().equals(node)) {
@@ -109,7 +109,7 @@ public final class DataFolder implements AutoCloseable {
                 if (identity.isPresent()) {
                     return identity;
                 }
-            } catch (CorruptCopyException e) {
+            } catch (CorruptReplicaException e) {
                 damaged = true;
             }
         }
@@ -150,9 +150,9 @@ public final class DataFolder implements AutoCloseable {
         return groups;
     }
 
-    public CopyFolder copy(UUID group) {
+    public ReplicaFolder replica(UUID group) {
         String name = group.toString();
-        return new CopyFolder(
+        return new ReplicaFolder(
                 root.resolve("groups").resolve(name), root.resolve("damaged").resolve(name), root.resolve("trash"));
     }
 

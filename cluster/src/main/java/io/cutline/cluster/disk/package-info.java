@@ -1,2 +1,2 @@
-/** A node's data folder: whose it is, and where each copy's files are. */
+/** A node's data folder: whose it is, and where each replica's files are. */
 package io.cutline.cluster.disk;

@@ -66,7 +66,7 @@ public sealed interface Command {
                 throw ErrorCode.BAD_REQUEST.error("node [", node, "] is up: stop it first");
             }
             if (state.groups().anyMatch(group -> group.hosts().contains(node))) {
-                throw ErrorCode.BAD_REQUEST.error("node [", node, "] still holds copies: drain it first");
+                throw ErrorCode.BAD_REQUEST.error("node [", node, "] still holds replicas: drain it first");
             }
             Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
             nodes.remove(node);

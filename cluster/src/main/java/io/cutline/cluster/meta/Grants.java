@@ -20,7 +20,7 @@ final class Grants {
     /** The holder's clock may run a twentieth slower than the leader's. */
     private static final long LAPSED_NANOS = Lease.LENGTH.toNanos() * 21 / 20;
 
-    /** @param closed the deleted indices that the node has heard of, and of which it has no copy open */
+    /** @param closed the deleted indices that the node has heard of, and of which it has no replica open */
     private record Asked(long atNanos, Set<UUID> closed) {}
 
     private final long termBeganNanos;

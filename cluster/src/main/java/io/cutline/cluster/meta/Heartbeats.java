@@ -32,8 +32,8 @@ final class Heartbeats {
     /** The address of another live node that has this one's name. */
     Optional<String> rival(NodeInfo node, ClusterState state, long nowNanos) {
         return Optional.ofNullable(beats.get(node.name()))
-                .filter(beat ->
-                        nowNanos - beat.atNanos() < Pace.of(state).down().toNanos())
+                .filter(beat -> nowNanos - beat.atNanos()
+                        < MembershipTimeouts.of(state).down().toNanos())
                 .map(beat -> beat.node().transport())
                 .filter(address -> !address.equals(node.transport()));
     }
@@ -44,8 +44,8 @@ final class Heartbeats {
 
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
-        long downNanos = Pace.of(state).down().toNanos();
-        long silentNanos = Pace.of(state).silent().toNanos();
+        long downNanos = MembershipTimeouts.of(state).down().toNanos();
+        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
         Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
         truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < downNanos ? node : node.asDown());
         beats.forEach((name, beat) -> {
@@ -65,7 +65,7 @@ final class Heartbeats {
     }
 
     boolean allResponsiveHave(long version, ClusterState state, long nowNanos) {
-        long silentNanos = Pace.of(state).silent().toNanos();
+        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
         return state.nodes().keySet().stream()
                 .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < silentNanos)
                 .allMatch(node -> beats.containsKey(node) && beats.get(node).version() >= version);

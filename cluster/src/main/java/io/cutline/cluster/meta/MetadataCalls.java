@@ -21,34 +21,34 @@ final class MetadataCalls {
     /**
      * The caller says how long it will wait, since it may not know yet how large the cluster has become.
      *
-     * @param closed the indices that the caller knows to be deleted, and of which it has no copy open
+     * @param closed the indices that the caller knows to be deleted, and of which it has no replica open
      */
     record Poll(NodeInfo node, Stamp held, long holdMillis, Set<UUID> closed) {}
 
     /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
-    record Answer(News news, long leaseMillis) {}
+    record Answer(StateUpdate stateUpdate, long leaseMillis) {}
 
-    sealed interface News {}
+    sealed interface StateUpdate {}
 
     @Tag(0)
-    record Unchanged() implements News {}
+    record Unchanged() implements StateUpdate {}
 
     /** Encoded once for all the nodes. */
     @Tag(1)
-    record Changed(Stamp stamp, byte[] state) implements News {}
+    record Changed(Stamp stamp, byte[] state) implements StateUpdate {}
 
     /** A {@link StateDelta} from the state that the caller named. */
     @Tag(2)
-    record Patched(Stamp stamp, byte[] delta) implements News {}
+    record Patched(Stamp stamp, byte[] delta) implements StateUpdate {}
 
     @Tag(3)
-    record NameTaken(String address) implements News {}
+    record NameTaken(String address) implements StateUpdate {}
 
     /** Answered when there is a state newer than the caller's, or after its hold. */
     static final Rpc<Poll, Answer> POLL = Rpc.of("meta.poll", Rpc.Lane.CONTROL, Poll.class, Answer.class);
 
     /** Takes the caller's stamp. Answered at once, after a quorum has confirmed the leader. */
-    static final Rpc<Stamp, News> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, News.class);
+    static final Rpc<Stamp, StateUpdate> SYNC = Rpc.of("meta.sync", Rpc.Lane.CONTROL, Stamp.class, StateUpdate.class);
 
     static final Rpc<MetadataMachine.Request, MetadataMachine.Outcome> SUBMIT =
             Rpc.of("meta.submit", Rpc.Lane.CONTROL, MetadataMachine.Request.class, MetadataMachine.Outcome.class);

@@ -39,7 +39,7 @@ public final class MetadataClient implements Catalog {
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
 
-    private record Edition(MetadataCalls.Stamp stamp, ClusterState state) {}
+    private record VersionedState(MetadataCalls.Stamp stamp, ClusterState state) {}
 
     private final NodeInfo self;
     private final Transport transport;
@@ -49,7 +49,7 @@ public final class MetadataClient implements Catalog {
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final Lease lease;
-    private volatile Edition edition = new Edition(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
+    private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile Consumer<String> watch = _ -> {};
@@ -68,7 +68,7 @@ public final class MetadataClient implements Catalog {
     }
 
     /**
-     * @param hasClosed says of a group that is being deleted whether this node has no copy of it open, and will open none
+     * @param hasClosed says of a group that is being deleted whether this node has no replica of it open, and will open none
      * @param watch has a node's link watched, so that the transport goes round it if it is broken
      */
     public void start(Predicate<UUID> hasClosed, Consumer<String> watch) {
@@ -99,7 +99,7 @@ public final class MetadataClient implements Catalog {
 
     @Override
     public ClusterState state() {
-        return edition.state();
+        return versionedState.state();
     }
 
     @Override
@@ -118,11 +118,11 @@ public final class MetadataClient implements Catalog {
     }
 
     private CompletableFuture<ClusterState> sync(Duration patience) {
-        Edition base = edition;
+        VersionedState base = versionedState;
         return callLeader(MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT, patience)
                 .thenApplyAsync(
-                        news -> {
-                            hear(base, news);
+                        stateUpdate -> {
+                            hear(base, stateUpdate);
                             return state();
                         },
                         scheduler);
@@ -131,7 +131,11 @@ public final class MetadataClient implements Catalog {
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
     public CompletableFuture<Long> submit(Command command) {
         MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
-        return callLeader(MetadataCalls.SUBMIT, request, Pace.of(state()).down(), CHANGE_PATIENCE)
+        return callLeader(
+                        MetadataCalls.SUBMIT,
+                        request,
+                        MembershipTimeouts.of(state()).down(),
+                        CHANGE_PATIENCE)
                 .thenApply(outcome -> switch (outcome) {
                     case MetadataMachine.Done(long version) -> version;
                     case MetadataMachine.Refused(ErrorCode code, String message) -> throw code.error(message);
@@ -160,7 +164,8 @@ public final class MetadataClient implements Catalog {
         if (reply.isDone()) {
             return;
         }
-        Runnable again = () -> scheduler.schedule(Pace.of(state()).retryPause(), () -> attempt(call, reply));
+        Runnable again =
+                () -> scheduler.schedule(MembershipTimeouts.of(state()).retryPause(), () -> attempt(call, reply));
         leader.ifPresentOrElse(
                 node -> call.apply(node).whenComplete((value, failure) -> {
                     if (failure == null) {
@@ -179,11 +184,11 @@ public final class MetadataClient implements Catalog {
             return;
         }
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
-        Edition base = edition;
+        VersionedState base = versionedState;
         CompletableFuture<Void> heard = base.state().version() == 0
                 ? transport
                         .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
-                        .thenAcceptAsync(news -> hear(base, news), scheduler)
+                        .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
         if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut()) {
             // One broken link must not cost this node its lease.
@@ -203,15 +208,15 @@ public final class MetadataClient implements Catalog {
     }
 
     private CompletableFuture<Void> ask(String node) {
-        Edition base = edition;
-        Pace pace = Pace.of(base.state());
+        VersionedState base = versionedState;
+        MembershipTimeouts pace = MembershipTimeouts.of(base.state());
         Collection<Deletion> deletions = base.state().deletions().values();
         Set<UUID> closed = deletions.stream()
                 .filter(deletion ->
                         deletion.groups().stream().map(GroupInfo::id).allMatch(hasClosed))
                 .map(Deletion::index)
                 .collect(Collectors.toCollection(TreeSet::new));
-        // Clients may be waiting for this poll's lease, or for the next poll's word that the copies have closed.
+        // Clients may be waiting for this poll's lease, or for the next poll's word that the replicas have closed.
         Duration hold = lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
         return transport
@@ -222,7 +227,7 @@ public final class MetadataClient implements Catalog {
                         pace.silent())
                 .thenAcceptAsync(
                         answer -> {
-                            hear(base, answer.news());
+                            hear(base, answer.stateUpdate());
                             lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
                             // It may have been deposed without knowing, so the other voters get their turn.
                             if (joined.isDone() && answer.leaseMillis() < Lease.LENGTH.toMillis() / 2) {
@@ -235,16 +240,16 @@ public final class MetadataClient implements Catalog {
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
     private Duration retryPause(List<String> candidates) {
         if (state().version() > 0) {
-            return Pace.of(state()).retryPause();
+            return MembershipTimeouts.of(state()).retryPause();
         }
         return candidates.contains(self.name())
                 ? RETRY_PAUSE
                 : Collections.min(List.of(RETRY_PAUSE.multipliedBy(1 + misses / 2), MAX_PAUSE_BEFORE_JOINING));
     }
 
-    private void hear(Edition base, MetadataCalls.News news) {
-        nameRefusals = news instanceof MetadataCalls.NameTaken ? nameRefusals + 1 : 0;
-        switch (news) {
+    private void hear(VersionedState base, MetadataCalls.StateUpdate stateUpdate) {
+        nameRefusals = stateUpdate instanceof MetadataCalls.NameTaken ? nameRefusals + 1 : 0;
+        switch (stateUpdate) {
             case MetadataCalls.Unchanged _ -> {}
             case MetadataCalls.Changed(MetadataCalls.Stamp stamp, byte[] bytes) ->
                 adopt(stamp, Codec.of(ClusterState.class).decode(bytes));
@@ -260,11 +265,11 @@ public final class MetadataClient implements Catalog {
 
     private void adopt(MetadataCalls.Stamp stamp, ClusterState next) {
         if (next.version() > state().version()) {
-            // On such a leader's word, this node would delete the copies that it has been given since.
+            // On such a leader's word, this node would delete the replicas that it has been given since.
             if (voters.get().filter(known -> known.hasOutgrown(next.metadata())).isPresent()) {
                 throw ErrorCode.UNAVAILABLE.error("the node asked leads alone, from before the cluster grew");
             }
-            edition = new Edition(stamp, next);
+            versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());
             if (listed != null && listed.withDraining(false).equals(self)) {

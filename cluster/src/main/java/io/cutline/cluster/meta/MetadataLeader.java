@@ -1,6 +1,6 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.placement.Planner;
+import io.cutline.cluster.placement.PlacementPlanner;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
@@ -43,14 +43,14 @@ final class MetadataLeader {
 
     private record PlanInput(long version, Set<String> gone) {}
 
-    private final MetadataCopy copy;
+    private final MetadataReplica replica;
     private final long term;
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
     private final RandomGenerator random;
     private final Heartbeats heartbeats;
     private final Grants grants;
-    private final Editions editions = new Editions();
+    private final StateHistory stateHistory = new StateHistory();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
@@ -62,8 +62,9 @@ final class MetadataLeader {
     private long refilledNanos;
     private int answersLeft = ANSWERS_PER_TICK;
 
-    MetadataLeader(MetadataCopy copy, long term, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
-        this.copy = copy;
+    MetadataLeader(
+            MetadataReplica replica, long term, Scheduler scheduler, Duration rebuildAfter, RandomGenerator random) {
+        this.replica = replica;
         this.term = term;
         this.scheduler = scheduler;
         this.rebuildAfter = rebuildAfter;
@@ -77,27 +78,27 @@ final class MetadataLeader {
     }
 
     boolean stillLeads() {
-        return copy.leadingTerm().equals(OptionalLong.of(term));
+        return replica.leadingTerm().equals(OptionalLong.of(term));
     }
 
     /** Until the first voters are recorded, the state would tell every node that there are none. */
     boolean isReady() {
-        return copy.state().version() > 0;
+        return replica.state().version() > 0;
     }
 
     CompletableFuture<MetadataCalls.Answer> poll(MetadataCalls.Poll poll) {
         long now = scheduler.nanoTime();
-        Optional<String> rival = heartbeats.rival(poll.node(), copy.state(), now);
+        Optional<String> rival = heartbeats.rival(poll.node(), replica.state(), now);
         if (rival.isPresent()) {
             return CompletableFuture.completedFuture(
                     new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0));
         }
         heartbeats.heard(poll.node(), poll.held().version(), now);
         grants.asked(poll.node().name(), poll.closed(), now);
-        if (Pace.of(copy.state()).reviewGap().isZero()) {
+        if (MembershipTimeouts.of(replica.state()).reviewGap().isZero()) {
             releaseSpreads();
         }
-        Held held = held(() -> copy.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
+        Held held = held(() -> replica.state().version() > poll.held().version(), Duration.ofMillis(poll.holdMillis()));
         if (!answer(held, now)) {
             polls.add(held);
         }
@@ -105,12 +106,12 @@ final class MetadataLeader {
     }
 
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
-        ClusterState state = copy.state();
-        // A copy that leads alone from an old disk is its own quorum, but it is behind its callers.
+        ClusterState state = replica.state();
+        // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.
         Duration lease = state.version() < poll.held().version()
                 ? Duration.ZERO
                 : grants.grant(poll.node().name(), askedNanos, state);
-        return new MetadataCalls.Answer(editions.newsFor(poll.held(), state), lease.toMillis());
+        return new MetadataCalls.Answer(stateHistory.stateUpdateFor(poll.held(), state), lease.toMillis());
     }
 
     private boolean answer(Held poll, long now) {
@@ -119,26 +120,26 @@ final class MetadataLeader {
         return answered;
     }
 
-    CompletableFuture<MetadataCalls.News> sync(MetadataCalls.Stamp held) {
-        return copy.raft()
+    CompletableFuture<MetadataCalls.StateUpdate> sync(MetadataCalls.Stamp held) {
+        return replica.raft()
                 .confirmLeadership(term)
                 .thenApplyAsync(
                         confirmed -> {
                             if (!confirmed) {
                                 throw deposed();
                             }
-                            return editions.newsFor(held, copy.state());
+                            return stateHistory.stateUpdateFor(held, replica.state());
                         },
                         scheduler);
     }
 
     CompletableFuture<MetadataMachine.Outcome> submit(MetadataMachine.Request request) {
-        return copy.submit(term, request);
+        return replica.submit(term, request);
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
         Held held = held(
-                () -> heartbeats.allResponsiveHave(version, copy.state(), scheduler.nanoTime()),
+                () -> heartbeats.allResponsiveHave(version, replica.state(), scheduler.nanoTime()),
                 MetadataCalls.SPREAD_LIMIT);
         spreads.add(held);
         releaseSpreads();
@@ -166,7 +167,8 @@ final class MetadataLeader {
             answersLeft = ANSWERS_PER_TICK;
         }
         polls.removeIf(held -> answer(held, now));
-        if (now - reviewedNanos >= Pace.of(copy.state()).reviewGap().toNanos()) {
+        if (now - reviewedNanos
+                >= MembershipTimeouts.of(replica.state()).reviewGap().toNanos()) {
             reviewedNanos = now;
             review(now);
         }
@@ -176,7 +178,7 @@ final class MetadataLeader {
     private void confirmIfDue(long now) {
         if (confirmation.isDone() && now - confirmAtNanos >= 0) {
             confirmAtNanos = now + CONFIRM_EVERY_NANOS;
-            confirmation = copy.raft()
+            confirmation = replica.raft()
                     .confirmLeadership(term)
                     .thenAcceptAsync(
                             confirmed -> {
@@ -191,7 +193,7 @@ final class MetadataLeader {
     private void review(long now) {
         releaseSpreads();
         if (proposal.isDone()) {
-            nextCommand(copy.state(), now)
+            nextCommand(replica.state(), now)
                     .ifPresent(command -> proposal = submit(
                             new MetadataMachine.Request(new UUID(random.nextLong(), random.nextLong()), command)));
         }
@@ -199,7 +201,7 @@ final class MetadataLeader {
 
     private Optional<Command> nextCommand(ClusterState state, long now) {
         if (state.version() == 0) {
-            return Optional.of(new Command.SetVoters(copy.asFounded(), 0));
+            return Optional.of(new Command.SetVoters(replica.asFounded(), 0));
         }
         List<NodeInfo> corrections = heartbeats.corrections(state, now);
         if (!corrections.isEmpty()) {
@@ -212,7 +214,8 @@ final class MetadataLeader {
             return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
         PlanInput input = new PlanInput(state.version(), heartbeats.downFor(rebuildAfter, state, now));
-        List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : Planner.plan(state, input.gone(), random);
+        List<GroupChange> changes =
+                input.equals(needsNoPlan) ? List.of() : PlacementPlanner.plan(state, input.gone(), random);
         if (changes.isEmpty()) {
             needsNoPlan = input;
             return Optional.empty();

@@ -48,13 +48,13 @@ final class MetadataMachine implements Machine {
     @Tag(1)
     record Refused(ErrorCode code, String message) implements Outcome {}
 
-    record Checkpoint(Position position, ClusterState state, byte[] bulletin, Map<UUID, Outcome> outcomes) {}
+    record Checkpoint(Position position, ClusterState state, byte[] metadataBlob, Map<UUID, Outcome> outcomes) {}
 
     private final Path folder;
     private final Runnable onChange;
     private final SequencedMap<UUID, Outcome> outcomes = new LinkedHashMap<>();
     private volatile ClusterState state = ClusterState.EMPTY;
-    private volatile byte[] bulletin = new byte[0];
+    private volatile byte[] metadataBlob = new byte[0];
     private volatile Position durable = Position.NONE;
     private int entriesSinceCheckpoint;
 
@@ -69,15 +69,15 @@ final class MetadataMachine implements Machine {
         return state;
     }
 
-    byte[] bulletin() {
-        return bulletin;
+    byte[] metadataBlob() {
+        return metadataBlob;
     }
 
     @Override
     public Object apply(Position position, byte[] entry) {
         Outcome outcome = switch (Entry.ENCODING.decode(entry)) {
             case Post(byte[] value) -> {
-                bulletin = value;
+                metadataBlob = value;
                 yield new Done(state.version());
             }
             case Request(UUID id, Command command) -> outcomes.computeIfAbsent(id, _ -> run(command));
@@ -111,7 +111,7 @@ final class MetadataMachine implements Machine {
     private synchronized void checkpoint(Position position) {
         try {
             CheckedFile.write(
-                    folder.resolve(FILE), Checkpoint.class, new Checkpoint(position, state, bulletin, outcomes));
+                    folder.resolve(FILE), Checkpoint.class, new Checkpoint(position, state, metadataBlob, outcomes));
             durable = position;
         } catch (IOException e) {
             LOG.warn("Could not checkpoint the metadata, so its log grows: {}", e.toString());
@@ -120,7 +120,7 @@ final class MetadataMachine implements Machine {
 
     private void restore(Checkpoint checkpoint) {
         state = checkpoint.state();
-        bulletin = checkpoint.bulletin();
+        metadataBlob = checkpoint.metadataBlob();
         outcomes.clear();
         outcomes.putAll(checkpoint.outcomes());
         durable = checkpoint.position();

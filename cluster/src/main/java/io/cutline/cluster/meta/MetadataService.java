@@ -2,8 +2,8 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.state.Bulletin;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -19,15 +19,15 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Answers for the metadata whenever this node's copy leads it. */
-public final class MetadataService implements Bulletin {
+/** Answers for the metadata whenever this node's replica leads it. */
+public final class MetadataService implements MetadataBlob {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataService.class);
 
     private final RaftHost host;
     private final Scheduler scheduler;
     private final Duration rebuildAfter;
     private final RandomGenerator random;
-    private volatile Optional<MetadataCopy> copy = Optional.empty();
+    private volatile Optional<MetadataReplica> replica = Optional.empty();
     private Optional<MetadataLeader> leader = Optional.empty();
 
     public MetadataService(
@@ -55,12 +55,12 @@ public final class MetadataService implements Bulletin {
                                 scheduler));
     }
 
-    /** Opens this node's copy, in place of one that was closed. */
+    /** Opens this node's replica, in place of one that was closed. */
     public Replica open(Path folder, GroupInfo group, Consumer<Throwable> onFailure) throws IOException {
         MetadataMachine machine = new MetadataMachine(folder, () -> scheduler.execute(this::tick));
-        MetadataCopy opened = new MetadataCopy(
+        MetadataReplica opened = new MetadataReplica(
                 group, machine, host.open(group.id(), folder.resolve("raft"), group.members(), machine, onFailure));
-        copy = Optional.of(opened);
+        replica = Optional.of(opened);
         return opened;
     }
 
@@ -74,7 +74,7 @@ public final class MetadataService implements Bulletin {
             leader = Optional.empty();
         }
         if (leader.isEmpty()) {
-            copy.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
+            replica.ifPresent(open -> open.leadingTerm().ifPresent(term -> {
                 LOG.info("Leading the metadata in term {}", term);
                 leader = Optional.of(new MetadataLeader(open, term, scheduler, rebuildAfter, random));
             }));
@@ -84,17 +84,17 @@ public final class MetadataService implements Bulletin {
 
     @Override
     public OptionalLong leadingTerm() {
-        return copy.map(MetadataCopy::leadingTerm).orElse(OptionalLong.empty());
+        return replica.map(MetadataReplica::leadingTerm).orElse(OptionalLong.empty());
     }
 
     @Override
     public byte[] current() {
-        return copy.map(MetadataCopy::bulletin).orElseGet(() -> new byte[0]);
+        return replica.map(MetadataReplica::metadataBlob).orElseGet(() -> new byte[0]);
     }
 
     @Override
     public CompletableFuture<Void> post(long term, byte[] value) {
-        return copy.map(open ->
+        return replica.map(open ->
                         open.submit(term, new MetadataMachine.Post(value)).thenRun(() -> {}))
                 .orElseGet(() -> CompletableFuture.failedFuture(MetadataLeader.deposed()));
     }

@@ -27,7 +27,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private final Map<Rpc.Lane, EventLoopGroup> threads;
     private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
     private volatile String peer;
-    private Outlet outlet;
+    private ChannelWriter channelWriter;
 
     Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
         this.self = self;
@@ -36,7 +36,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     void attachTo(Channel channel) {
-        outlet = new Outlet(channel);
+        channelWriter = new ChannelWriter(channel);
         channel.pipeline().addLast(SPLITTER, Frame.splitter(MAX_HELLO_BYTES)).addLast(this);
     }
 
@@ -49,7 +49,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
             case Frame.Request request when peer != null -> dispatch(channel, request, in);
             case Frame.Cancel(long id) ->
                 Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
-            case Frame.Ping ping -> outlet.send(ping.encode());
+            case Frame.Ping ping -> channelWriter.send(ping.encode());
             default -> channel.close();
         }
     }
@@ -72,14 +72,14 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                                 // A caller that grew tired of waiting has closed the channel, and emptied its pipeline.
                                 if (channel.isActive()) {
                                     channel.pipeline().replace(SPLITTER, SPLITTER, Frame.splitter(Frame.MAX_BYTES));
-                                    outlet.send(new Frame.Welcome().encode());
+                                    channelWriter.send(new Frame.Welcome().encode());
                                 }
                             }));
         }
     }
 
     private void refuse(Channel channel, String reason) {
-        outlet.send(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
+        channelWriter.send(new Frame.Refused(reason).encode()).addListener(_ -> channel.close());
     }
 
     private void dispatch(Channel channel, Frame.Request request, WireIn body) {
@@ -92,7 +92,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         services.find(request.rpc())
                 .ifPresentOrElse(
                         service -> answer(request.id(), service, body),
-                        () -> outlet.send(new Frame.NotServed(request.id()).encode()));
+                        () -> channelWriter.send(new Frame.NotServed(request.id()).encode()));
     }
 
     private <Q, R> void answer(long id, Services.Service<Q, R> service, WireIn body) {
@@ -107,7 +107,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                 })
                 .thenAccept(frame -> {
                     running.remove(id);
-                    outlet.send(frame);
+                    channelWriter.send(frame);
                 });
     }
 

@@ -44,7 +44,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile String closedBecause;
     private volatile boolean awaitingWord = true;
     /** Null until the peer has welcomed us. */
-    private volatile Outlet outlet;
+    private volatile ChannelWriter channelWriter;
 
     // Written only by the thread.
     private final Map<Call<?>, ByteBuf> early = new LinkedHashMap<>();
@@ -92,7 +92,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     /** From any thread. */
     void send(Call<?> call, ByteBuf frame) {
-        if (outlet != null && !channel.isWritable()) {
+        if (channelWriter != null && !channel.isWritable()) {
             calls.fail(call, isClosed() ? closedBecause : "it has stopped reading");
             return;
         }
@@ -100,7 +100,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         call.reply().whenComplete((_, _) -> forget(call));
         if (isClosed()) {
             calls.fail(call, closedBecause);
-        } else if (outlet != null) {
+        } else if (channelWriter != null) {
             write(call, frame);
         } else {
             thread.execute(() -> writeOnceWelcomed(call, frame));
@@ -108,7 +108,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     private void writeOnceWelcomed(Call<?> call, ByteBuf frame) {
-        if (outlet == null) {
+        if (channelWriter == null) {
             early.put(call, frame);
         } else {
             write(call, frame);
@@ -118,13 +118,13 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     private void write(Call<?> call, ByteBuf frame) {
         if (!call.reply().isDone()) {
             awaitingWord = true;
-            outlet.send(frame);
+            channelWriter.send(frame);
         }
     }
 
     private void forget(Call<?> call) {
-        if (calls.remove(call.id()).isPresent() && outlet != null) {
-            outlet.send(new Frame.Cancel(call.id()).encode());
+        if (calls.remove(call.id()).isPresent() && channelWriter != null) {
+            channelWriter.send(new Frame.Cancel(call.id()).encode());
         }
     }
 
@@ -135,7 +135,7 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
             case Frame.Welcome _ -> {
-                outlet = new Outlet(channel);
+                channelWriter = new ChannelWriter(channel);
                 early.forEach(this::write);
                 early.clear();
             }
@@ -174,9 +174,9 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         }
         if (++silentChecks > (hello.lane() == Rpc.Lane.BULK ? MAX_SILENT_CHECKS_BULK : MAX_SILENT_CHECKS)) {
             close("it has been silent too long");
-        } else if (outlet != null
+        } else if (channelWriter != null
                 && silentChecks > (hello.lane() == Rpc.Lane.CONTROL ? CHECKS_BEFORE_PING_CONTROL : 1)) {
-            outlet.send(new Frame.Ping().encode());
+            channelWriter.send(new Frame.Ping().encode());
         }
     }
 

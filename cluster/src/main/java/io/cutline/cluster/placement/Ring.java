@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The nodes that take copies, in one order for all indices, with the zones taking turns. A new group lies on the nodes
+ * The nodes that take replicas, in one order for all indices, with the zones taking turns. A new group lies on the nodes
  * from some seat on, so however many groups there are, there are no more sets of three that share data than nodes.
  */
 final class Ring {

@@ -2,8 +2,8 @@ package io.cutline.cluster.placement;
 
 import java.util.Comparator;
 
-/** How copies, or leaders, are spread over the nodes: those of one index, which matter most, and all. */
-record Spread(Tally index, Tally overall) {
+/** How replicas, or leaders, are spread over the nodes: those of one index, which matter most, and all. */
+record Spread(NodeCounts index, NodeCounts overall) {
     Comparator<String> lightestFirst() {
         return index.fewestFirst().thenComparing(overall.fewestFirst());
     }

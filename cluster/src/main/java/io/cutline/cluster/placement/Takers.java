@@ -13,43 +13,43 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the node that should get a copy of one index, without looking at every node for every group. */
+/** Finds the node that should get a replica of one index, without looking at every node for every group. */
 final class Takers {
     private final ClusterState state;
-    private final Spread copies;
-    private final Tally arrivals;
+    private final Spread replicas;
+    private final NodeCounts arrivals;
     private final Map<Set<String>, Set<String>> completions;
     private final Map<String, List<String>> zones;
     private boolean sorted;
 
     /** {@code completions} gives the nodes that some group has beside a set of others. */
-    Takers(ClusterState state, Spread copies, Tally arrivals, Map<Set<String>, Set<String>> completions) {
+    Takers(ClusterState state, Spread replicas, NodeCounts arrivals, Map<Set<String>, Set<String>> completions) {
         this.state = state;
-        this.copies = copies;
+        this.replicas = replicas;
         this.arrivals = arrivals;
         this.completions = completions;
-        zones = Layout.takers(state).stream()
+        zones = InitialPlacement.takers(state).stream()
                 .collect(Collectors.groupingBy(state::zoneOf, TreeMap::new, Collectors.toCollection(ArrayList::new)));
     }
 
-    Spread copies() {
-        return copies;
+    Spread replicas() {
+        return replicas;
     }
 
     /** Notes that a group's target has changed. */
     void retarget(GroupInfo group, List<String> target) {
-        group.target().forEach(node -> copies.add(node, -1));
-        target.forEach(node -> copies.add(node, 1));
+        group.target().forEach(node -> replicas.add(node, -1));
+        target.forEach(node -> replicas.add(node, 1));
         target.stream().filter(node -> !group.members().contains(node)).forEach(node -> arrivals.add(node, 1));
         sorted = false;
     }
 
     /**
      * The node to join those {@code staying}: of the emptiest zone the lightest, and of those one that makes no new set
-     * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the copy twice.
+     * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
      */
     Optional<String> best(GroupInfo group, List<String> staying) {
-        Comparator<String> lightest = copies.lightestFirst().thenComparing(arrivals.fewestFirst());
+        Comparator<String> lightest = replicas.lightestFirst().thenComparing(arrivals.fewestFirst());
         if (!sorted) {
             zones.values().forEach(zone -> zone.sort(lightest));
             sorted = true;
@@ -60,9 +60,9 @@ final class Takers {
                         familiar.stream().filter(outside),
                         zones.values().stream().flatMap(zone -> zone.stream().filter(outside).findFirst().stream()))
                 .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
-                        .thenComparing(copies.lightestFirst())
+                        .thenComparing(replicas.lightestFirst())
                         .thenComparing(node -> !familiar.contains(node))
                         .thenComparing(arrivals.fewestFirst()))
-                .filter(node -> arrivals.get(node) < Planner.MAX_ARRIVALS_PER_NODE);
+                .filter(node -> arrivals.get(node) < PlacementPlanner.MAX_ARRIVALS_PER_NODE);
     }
 }

@@ -3,7 +3,7 @@ package io.cutline.cluster.placement;
 import io.cutline.cluster.state.ClusterState;
 import java.util.List;
 
-/** A group's copies should be in different zones. Nodes that name none are all in the same one. */
+/** A group's replicas should be in different zones. Nodes that name none are all in the same one. */
 final class Zones {
     private Zones() {}
 

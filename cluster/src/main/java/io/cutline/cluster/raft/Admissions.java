@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 
 /**
- * A leader's side of the doubtful-copy rule: which followers it may let back in.
+ * A leader's side of the recovering-replica rule: which followers it may let back in.
  *
  * <p>When a follower shows a nonce, the leader commits a marker without it. That proves that the leader is current, and
  * that the marker comes after everything the follower ever acknowledged. It also voids any vote that the follower cast
@@ -23,31 +23,31 @@ final class Admissions {
         this.log = log;
     }
 
-    /** The follower turned away an append of this term. If it is not doubtful, this leader only lacked its nonce. */
-    void refused(String follower, long term, Gate.Refusal refusal) {
+    /** The follower turned away an append of this term. If it is not recovering, this leader only lacked its nonce. */
+    void refused(String follower, long term, RecoveryGate.Refusal refusal) {
         Ticket known = tickets.get(follower);
         if (known == null
                 || known.term() != term
                 || known.nonce() != refusal.nonce()
                 || known.index().isCompletedExceptionally()) {
-            CompletableFuture<Long> index = refusal.doubtful() ? log.commitMarker(term) : new CompletableFuture<>();
+            CompletableFuture<Long> index = refusal.recovering() ? log.commitMarker(term) : new CompletableFuture<>();
             tickets.put(follower, new Ticket(term, refusal.nonce(), index));
         }
     }
 
-    /** After a roll call, which needs no marker: the leader's first entry will be at {@code index}. */
+    /** After a recovery election, which needs no marker: the leader's first entry will be at {@code index}. */
     void grant(String follower, long term, long nonce, long index) {
         tickets.put(follower, new Ticket(term, nonce, CompletableFuture.completedFuture(index)));
     }
 
     /** What to send along with an append of this term. */
-    Gate.Pass pass(String follower, long term) {
+    RecoveryGate.Pass pass(String follower, long term) {
         Ticket ticket = tickets.get(follower);
         if (ticket == null || ticket.term() != term) {
-            return new Gate.Pass(0, Optional.empty());
+            return new RecoveryGate.Pass(0, Optional.empty());
         }
         boolean committed = ticket.index().state() == Future.State.SUCCESS;
-        return new Gate.Pass(
+        return new RecoveryGate.Pass(
                 ticket.nonce(), committed ? Optional.of(ticket.index().resultNow()) : Optional.empty());
     }
 }

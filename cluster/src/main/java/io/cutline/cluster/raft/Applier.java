@@ -20,7 +20,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /**
  * Ratis's state machine: puts parts together and hands them to the {@link Machine}. It never throws at Ratis, whose
- * shutdown can hang on that. It fails the copy instead, and ignores what follows.
+ * shutdown can hang on that. It fails the replica instead, and ignores what follows.
  */
 final class Applier extends BaseStateMachine {
     private final Wiring wiring;
@@ -65,7 +65,7 @@ final class Applier extends BaseStateMachine {
     @Override
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         RaftClientRequest request = transaction.getClientRequest();
-        CompletableFuture<Object> outcome = request != null && request.getMessage() instanceof Part part
+        CompletableFuture<Object> outcome = request != null && request.getMessage() instanceof EntryChunk part
                 ? part.outcome()
                 : new CompletableFuture<>();
         LogEntryProto entry = transaction.getLogEntry();
@@ -78,7 +78,8 @@ final class Applier extends BaseStateMachine {
     /** Gives back the step that tells the submitter, to be run outside the lock. */
     private synchronized Runnable apply(LogEntryProto entry, CompletableFuture<Object> outcome) {
         StateMachineLogEntryProto part = entry.getStateMachineLogEntry();
-        ByteBuffer header = part.getLogData().substring(0, Part.HEADER_BYTES).asReadOnlyByteBuffer();
+        ByteBuffer header =
+                part.getLogData().substring(0, EntryChunk.HEADER_BYTES).asReadOnlyByteBuffer();
         if (header.getLong() != entry.getTerm()) {
             return () -> outcome.completeExceptionally(new NotAppended(ErrorCode.UNAVAILABLE, "the term has changed"));
         }
@@ -92,7 +93,7 @@ final class Applier extends BaseStateMachine {
             return () -> {};
         }
         try {
-            Object result = (flags & Part.MARKER) != 0
+            Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
                     : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
             return () -> outcome.complete(result);
@@ -104,7 +105,7 @@ final class Applier extends BaseStateMachine {
 
     /** True once an entry is whole. Its parts have consecutive call ids, and one that was cut short is dropped. */
     private boolean collect(StateMachineLogEntryProto part, int flags) {
-        boolean first = (flags & Part.FIRST) != 0;
+        boolean first = (flags & EntryChunk.FIRST) != 0;
         boolean follows = !first && !parts.isEmpty() && part.getCallId() == lastCallId + 1;
         if (!follows) {
             parts.clear();
@@ -113,8 +114,8 @@ final class Applier extends BaseStateMachine {
             return false;
         }
         lastCallId = part.getCallId();
-        parts.add(part.getLogData().substring(Part.HEADER_BYTES));
-        return (flags & Part.LAST) != 0;
+        parts.add(part.getLogData().substring(EntryChunk.HEADER_BYTES));
+        return (flags & EntryChunk.LAST) != 0;
     }
 
     @Override

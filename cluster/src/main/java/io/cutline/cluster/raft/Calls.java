@@ -10,14 +10,14 @@ import java.util.zip.CRC32C;
 final class Calls {
     public record Encoded(UUID group, byte[] message) {}
 
-    public record Append(UUID group, long term, Gate.Pass pass, byte[] message) {}
+    public record Append(UUID group, long term, RecoveryGate.Pass pass, byte[] message) {}
 
     public sealed interface AppendReply {
         @Tag(0)
         record Answered(byte[] message) implements AppendReply {}
 
         @Tag(1)
-        record Refused(Gate.Refusal refusal) implements AppendReply {}
+        record Refused(RecoveryGate.Refusal refusal) implements AppendReply {}
 
         /** To a ping: alive, and still working on something earlier. */
         @Tag(2)

@@ -38,21 +38,21 @@ public final class CheckedFile {
         IOUtils.fsync(file.getParent(), true);
     }
 
-    /** Empty if there is no such file. Throws CorruptCopyException if it is damaged. */
+    /** Empty if there is no such file. Throws CorruptReplicaException if it is damaged. */
     public static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
         if (Files.notExists(file)) {
             return Optional.empty();
         }
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
         if (bytes.remaining() < HEADER_BYTES) {
-            throw new CorruptCopyException(file + " is cut short", null);
+            throw new CorruptReplicaException(file + " is cut short", null);
         }
         int checksum = bytes.getInt();
         int version = bytes.getInt();
         byte[] body = new byte[bytes.remaining()];
         bytes.get(body);
         if (checksum != checksum(version, body)) {
-            throw new CorruptCopyException(file + " does not match its checksum", null);
+            throw new CorruptReplicaException(file + " does not match its checksum", null);
         }
         if (version != FORMAT_VERSION) {
             throw new IOException(

@@ -53,7 +53,8 @@ final class Futures {
         try {
             return CompletableFuture.supplyAsync(() -> unchecked(task), executor);
         } catch (RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("the Raft copy is closed or overloaded"));
+            return CompletableFuture.failedFuture(
+                    ErrorCode.UNAVAILABLE.error("the Raft replica is closed or overloaded"));
         }
     }
 }

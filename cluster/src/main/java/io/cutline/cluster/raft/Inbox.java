@@ -17,12 +17,12 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 
 /**
- * Passes a copy's incoming messages through its gate. They are handled one at a time, each to the end, so a pledge is
+ * Passes a replica's incoming messages through its gate. They are handled one at a time, each to the end, so a promise is
  * never overtaken by an append that was let in before it.
  */
 final class Inbox {
     private final Wiring wiring;
-    private final Gate gate;
+    private final RecoveryGate gate;
     private final Executor serial;
     private final Supplier<RatisRun> run;
     private final AtomicInteger unfinished = new AtomicInteger();
@@ -37,7 +37,7 @@ final class Inbox {
 
     CompletableFuture<Calls.AppendReply> append(Calls.Append append) {
         return handle(() -> {
-            Optional<Gate.Refusal> refusal = gate.admit(append.term(), append.pass());
+            Optional<RecoveryGate.Refusal> refusal = gate.admit(append.term(), append.pass());
             if (refusal.isPresent()) {
                 return new Calls.AppendReply.Refused(refusal.get());
             }
@@ -78,14 +78,14 @@ final class Inbox {
             RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(request.message());
             RatisRun own = trusted();
             if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
-                throw ErrorCode.UNAVAILABLE.error("this copy is standing too, and goes first");
+                throw ErrorCode.UNAVAILABLE.error("this replica is standing too, and goes first");
             }
             return own.server().requestVote(vote).toByteArray();
         });
     }
 
     /**
-     * Two candidates with equal logs would pass each other's pre-vote, split the vote, and wait for the copy that is gone
+     * Two candidates with equal logs would pass each other's pre-vote, split the vote, and wait for the replica that is gone
      * and then for their timers again. So the first by name holds back its pre-vote.
      */
     private boolean winsTie(RatisRun own, RequestVoteRequestProto rival) {
@@ -103,35 +103,35 @@ final class Inbox {
                 .toByteArray());
     }
 
-    CompletableFuture<Gate.Report> report() {
+    CompletableFuture<RecoveryGate.Report> report() {
         return handle(gate::report);
     }
 
-    CompletableFuture<RollCall.Answer> pledge(RollCall.Claim claim) {
-        return handle(() -> new RollCall.Answer(gate.pledge(claim.term(), claim.last())));
+    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
+        return handle(() -> new RecoveryElection.Answer(gate.promise(claim.term(), claim.last())));
     }
 
     void requireFollower(long term) {
         if (!gate.mayFollow(term)) {
-            throw ErrorCode.UNAVAILABLE.error("this copy takes nothing from the leader of term ", term);
+            throw ErrorCode.UNAVAILABLE.error("this replica takes nothing from the leader of term ", term);
         }
     }
 
     private RatisRun trusted() {
         if (!gate.isTrusted()) {
-            throw ErrorCode.UNAVAILABLE.error("this copy is doubtful");
+            throw ErrorCode.UNAVAILABLE.error("this replica is recovering");
         }
         return run.get();
     }
 
-    /** Runs a task in turn with the messages. Any error but a refusal fails the copy. */
+    /** Runs a task in turn with the messages. Any error but a refusal fails the replica. */
     <T> CompletableFuture<T> handle(Callable<T> task) {
         unfinished.incrementAndGet();
         return Futures.on(serial, () -> guarded(task)).whenComplete((_, _) -> unfinished.decrementAndGet());
     }
 
     private <T> T guarded(Callable<T> task) throws Exception {
-        var _ = run.get(); // Refuses if the copy has stopped.
+        var _ = run.get(); // Refuses if the replica has stopped.
         try {
             return task.call();
         } catch (Exception e) {

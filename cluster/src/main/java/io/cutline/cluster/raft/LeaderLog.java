@@ -2,10 +2,10 @@ package io.cutline.cluster.raft;
 
 import java.util.concurrent.CompletableFuture;
 
-/** The part of a {@link RaftCopy} that requests use. In simulations a model stands in for it. */
+/** The part of a {@link RaftReplica} that requests use. In simulations a model stands in for it. */
 public interface LeaderLog {
     /** Cheap enough to call for every request. */
-    RaftCopy.Status status();
+    RaftReplica.Status status();
 
     /**
      * Appends an entry once, and gives the machine's result after a quorum has synced it. The machine sees it only if it
@@ -14,7 +14,7 @@ public interface LeaderLog {
     CompletableFuture<Object> submit(long term, byte[] entry);
 
     /**
-     * True if a quorum, asked after this call began, had seen no term later than the one that this copy leads in. It
+     * True if a quorum, asked after this call began, had seen no term later than the one that this replica leads in. It
      * proves that no later leader had been elected when the call began. Calls on one node share their messages.
      */
     CompletableFuture<Boolean> confirmLeadership(long term);

@@ -31,7 +31,7 @@ final class LeaderWatch {
         checkElection(run);
     }
 
-    /** An election that cannot store its term just ends. The copy would stay a candidate, and win each roll call in vain. */
+    /** An election that cannot store its term just ends. The replica would stay a candidate, and win each recovery election in vain. */
     private void checkElection(RatisRun run) throws IOException {
         idleChecks = run.isIdleCandidate() ? idleChecks + 1 : 0;
         if (idleChecks > MOST_IDLE_CHECKS) {

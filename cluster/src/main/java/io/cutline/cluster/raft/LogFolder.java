@@ -23,7 +23,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ratis's files for one copy. They are changed here only while Ratis is stopped. */
+/** Ratis's files for one replica. They are changed here only while Ratis is stopped. */
 final class LogFolder {
     private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
 
@@ -32,8 +32,8 @@ final class LogFolder {
     private final Path voteFile;
     private final Path configurationFile;
     private final Path votersFile;
-    private final Path pledgeFile;
-    private volatile long pledgedTerm;
+    private final Path promiseFile;
+    private volatile long promisedTerm;
     private String[] syncedNames = {};
 
     LogFolder(Path root, UUID group) {
@@ -42,7 +42,7 @@ final class LogFolder {
         voteFile = current.resolve("raft-meta");
         configurationFile = current.resolve("raft-meta.conf");
         votersFile = root.resolve("voters");
-        pledgeFile = root.resolve("pledge");
+        promiseFile = root.resolve("promise");
     }
 
     Path root() {
@@ -54,10 +54,10 @@ final class LogFolder {
         return root.resolve("incoming");
     }
 
-    List<Segment> segments() throws IOException {
+    List<LogSegment> segments() throws IOException {
         try (Stream<Path> files = Files.list(current)) {
-            return files.flatMap(file -> Segment.of(file).stream())
-                    .sorted(Comparator.comparingLong(Segment::start))
+            return files.flatMap(file -> LogSegment.of(file).stream())
+                    .sorted(Comparator.comparingLong(LogSegment::start))
                     .toList();
         }
     }
@@ -77,14 +77,14 @@ final class LogFolder {
             format(durable);
         }
         restoreConfiguration();
-        pledgedTerm = CheckedFile.read(pledgeFile, Long.class).orElse(0L);
+        promisedTerm = CheckedFile.read(promiseFile, Long.class).orElse(0L);
         List<Machine.Position> entries = readLog();
         if (!entries.isEmpty() && entries.getFirst().index() > durable.index() + 1) {
             throw corrupt("the log begins at " + entries.getFirst() + ", but the state ends at " + durable, null);
         }
         if (!entries.isEmpty() && entries.getFirst().index() <= durable.index() && !entries.contains(durable)) {
             // An installed snapshot has overtaken this log. Newest first, so that a crash here leaves the same case.
-            for (Segment segment : segments().reversed()) {
+            for (LogSegment segment : segments().reversed()) {
                 Files.delete(segment.file());
             }
             entries = List.of();
@@ -109,13 +109,13 @@ final class LogFolder {
     }
 
     private List<Machine.Position> readLog() throws IOException {
-        List<Segment> segments = segments();
+        List<LogSegment> segments = segments();
         List<Machine.Position> entries = new ArrayList<>();
-        for (Segment segment : segments) {
+        for (LogSegment segment : segments) {
             if (!entries.isEmpty() && segment.start() != entries.getLast().index() + 1) {
                 throw corrupt("entries are missing before " + segment.file(), null);
             }
-            Segment.Contents contents = segment.read();
+            LogSegment.Contents contents = segment.read();
             boolean whole = !contents.damaged()
                     && segment.end()
                             .equals(OptionalLong.of(
@@ -132,9 +132,9 @@ final class LogFolder {
 
     /**
      * Unsynced pages reach the disk in any order, so a sound entry after a flaw does not show that the flaw was ever
-     * synced. Either way, cutting here only makes this an older disk, and every copy starts under that suspicion.
+     * synced. Either way, cutting here only makes this an older disk, and every replica starts under that suspicion.
      */
-    private static void trimTail(Segment segment, Segment.Contents contents) throws IOException {
+    private static void trimTail(LogSegment segment, LogSegment.Contents contents) throws IOException {
         if (contents.damaged()) {
             LOG.warn("Dropping what follows byte {} of {}: it is torn or damaged", contents.bytes(), segment.file());
         }
@@ -165,18 +165,18 @@ final class LogFolder {
         CheckedFile.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
     }
 
-    long pledgedTerm() {
-        return pledgedTerm;
+    long promisedTerm() {
+        return promisedTerm;
     }
 
     /** To a file of our own, so this may be called while Ratis runs. */
-    void writePledge(long term) {
+    void writePromise(long term) {
         try {
-            CheckedFile.write(pledgeFile, Long.class, term);
+            CheckedFile.write(promiseFile, Long.class, term);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        pledgedTerm = term;
+        promisedTerm = term;
     }
 
     /** The last applied entry that names the voters. */
@@ -200,7 +200,7 @@ final class LogFolder {
         }
     }
 
-    private CorruptCopyException corrupt(String what, Throwable cause) {
-        return new CorruptCopyException("Raft log in " + root + ": " + what, cause);
+    private CorruptReplicaException corrupt(String what, Throwable cause) {
+        return new CorruptReplicaException("Raft log in " + root + ": " + what, cause);
     }
 }

@@ -17,15 +17,15 @@ public interface Machine {
     }
 
     /**
-     * Applies a committed entry, alike on every copy. Indices rise and have gaps. The result goes to the leader's
-     * {@link RaftCopy#submit}. Throwing fails this copy.
+     * Applies a committed entry, alike on every replica. Indices rise and have gaps. The result goes to the leader's
+     * {@link RaftReplica#submit}. Throwing fails this replica.
      */
     Object apply(Position position, byte[] entry) throws IOException;
 
     /** The entry up to which the state is on disk. The log may be dropped that far, and is replayed from there. Cheap. */
     Position durable();
 
-    /** Pins the files that hold the durable state, for a copy that is too far behind to use the log. */
+    /** Pins the files that hold the durable state, for a replica that is too far behind to use the log. */
     Snapshot snapshot() throws IOException;
 
     interface Snapshot extends AutoCloseable {
@@ -38,6 +38,6 @@ public interface Machine {
         void close();
     }
 
-    /** Replaces the state with another copy's snapshot, whose files are synced in a folder that this may move. Atomic across a crash. */
+    /** Replaces the state with another replica's snapshot, whose files are synced in a folder that this may move. Atomic across a crash. */
     void install(Path folder) throws IOException;
 }

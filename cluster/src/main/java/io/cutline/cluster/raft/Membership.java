@@ -68,7 +68,7 @@ final class Membership {
         if (heir.equals(self)) {
             return;
         }
-        awaitBriefly(() -> isTrusted(heir), heir + " has no trusted copy");
+        awaitBriefly(() -> isTrusted(heir), heir + " has no trusted replica");
         try {
             Futures.poll(proposals.pause(), wiring.settings().electionTimeout());
             require(ratis.handOver(Optional.of(heir)));
@@ -79,12 +79,16 @@ final class Membership {
 
     private boolean isTrusted(String node) {
         return wiring.transport()
-                .call(node, RollCall.REPORT, wiring.group(), wiring.settings().electionTimeout())
+                .call(
+                        node,
+                        RecoveryElection.REPORT,
+                        wiring.group(),
+                        wiring.settings().electionTimeout())
                 .handle((report, failure) -> failure == null && report.trusted())
                 .join();
     }
 
-    /** A copy that has just been handed the lead needs a moment to be ready. */
+    /** A replica that has just been handed the lead needs a moment to be ready. */
     private RatisRun leading() throws InterruptedException {
         RatisRun ratis = run.get();
         awaitBriefly(() -> ratis.leads(ratis.term()) && wiring.gate().isTrusted(), self + " does not lead");

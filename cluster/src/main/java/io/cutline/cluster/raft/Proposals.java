@@ -42,8 +42,8 @@ final class Proposals {
                     new NotAppended(ErrorCode.OVERLOADED, "too many writes await replication"));
         }
         int bytes = entry.length;
-        CompletableFuture<Object> outcome = propose(term, result -> Part.split(term, entry, result));
-        // The caller gets a copy, so that giving up on it frees no room while the entry is still queued.
+        CompletableFuture<Object> outcome = propose(term, result -> EntryChunk.split(term, entry, result));
+        // The caller gets a replica, so that giving up on it frees no room while the entry is still queued.
         CompletableFuture<Object> answer = new CompletableFuture<>();
         outcome.whenComplete((result, failure) -> {
             room.release(bytes);
@@ -57,10 +57,10 @@ final class Proposals {
     }
 
     CompletableFuture<Long> commitMarker(long term) {
-        return propose(term, result -> List.of(Part.marker(term, result))).thenApply(Long.class::cast);
+        return propose(term, result -> List.of(EntryChunk.marker(term, result))).thenApply(Long.class::cast);
     }
 
-    private CompletableFuture<Object> propose(long term, Function<CompletableFuture<Object>, List<Part>> parts) {
+    private CompletableFuture<Object> propose(long term, Function<CompletableFuture<Object>, List<EntryChunk>> parts) {
         CompletableFuture<Object> outcome = new CompletableFuture<>();
         long id = ids.incrementAndGet();
         pending.put(id, outcome);
@@ -78,13 +78,14 @@ final class Proposals {
     }
 
     /** Gives Ratis's reply to the last part, which comes after the outcome unless something went wrong. */
-    private CompletableFuture<RaftClientReply> append(long term, List<Part> parts, CompletableFuture<Object> outcome)
-            throws IOException {
+    private CompletableFuture<RaftClientReply> append(
+            long term, List<EntryChunk> parts, CompletableFuture<Object> outcome) throws IOException {
         RatisRun ratis = run.get();
         CompletableFuture<RaftClientReply> reply = null;
-        for (Part part : parts) {
+        for (EntryChunk part : parts) {
             if (!ratis.leads(term)) {
-                NotAppended refusal = new NotAppended(ErrorCode.UNAVAILABLE, "this copy does not lead in term " + term);
+                NotAppended refusal =
+                        new NotAppended(ErrorCode.UNAVAILABLE, "this replica does not lead in term " + term);
                 outcome.completeExceptionally(refusal);
                 throw refusal;
             }

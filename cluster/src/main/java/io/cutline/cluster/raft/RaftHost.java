@@ -6,18 +6,18 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Runs this node's copies of Raft groups. */
+/** Runs this node's replicas of Raft groups. */
 public interface RaftHost extends AutoCloseable {
     /**
-     * Starts a copy. It is doubtful at first, whatever the folder holds, since an old disk looks like a crash.
+     * Starts a replica. It is recovering at first, whatever the folder holds, since an old disk looks like a crash.
      *
      * @param folder for the log and the vote
-     * @param members the voters, for a copy whose folder does not say. The first is preferred as the first leader. A
-     *     copy that is not among them waits to be added
-     * @param onFailure told once if the copy fails later
-     * @throws CorruptCopyException if the log is damaged, or does not join up with the machine's durable state
+     * @param members the voters, for a replica whose folder does not say. The first is preferred as the first leader. A
+     *     replica that is not among them waits to be added
+     * @param onFailure told once if the replica fails later
+     * @throws CorruptReplicaException if the log is damaged, or does not join up with the machine's durable state
      */
-    RaftCopy open(UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure)
+    RaftReplica open(UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure)
             throws IOException;
 
     @Override

@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Runs this node's copies on Apache Ratis, and routes their messages. There is one for each transport. */
+/** Runs this node's replicas on Apache Ratis, and routes their messages. There is one for each transport. */
 public final class RatisHost implements RaftHost {
     private final Transport transport;
     private final Scheduler scheduler;
@@ -27,7 +27,7 @@ public final class RatisHost implements RaftHost {
     private final PeerHealth health;
     private final TermChecks termChecks;
     private final Throttle throttle = new Throttle();
-    private final Map<UUID, RatisCopy> copies = new ConcurrentHashMap<>();
+    private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
 
     public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
         this.health = health;
@@ -35,30 +35,45 @@ public final class RatisHost implements RaftHost {
         this.scheduler = scheduler;
         this.settings = settings;
         termChecks = new TermChecks(transport, scheduler, group -> {
-            RatisCopy copy = copies.get(group);
-            return copy == null ? OptionalLong.empty() : copy.trustedTerm();
+            RatisReplica replica = replicas.get(group);
+            return replica == null ? OptionalLong.empty() : replica.trustedTerm();
         });
-        route(Calls.APPEND, Calls.Append::group, (copy, append) -> copy.inbox().append(append));
-        route(Calls.PING, Calls.Append::group, (copy, ping) -> copy.inbox().ping(ping));
-        route(Calls.VOTE, Calls.Encoded::group, (copy, request) -> copy.inbox().vote(request));
-        route(Calls.STAND, Calls.Encoded::group, (copy, request) -> copy.inbox().stand(request));
-        route(RollCall.REPORT, group -> group, (copy, _) -> copy.inbox().report());
         route(
-                RollCall.PLEDGE,
-                RollCall.Claim::group,
-                (copy, claim) -> copy.inbox().pledge(claim));
-        route(Calls.PIECE, Calls.Piece::group, (copy, piece) -> done(copy.receive(piece)));
-        route(Calls.INSTALL, Calls.Install::group, (copy, install) -> done(copy.receive(install)));
+                Calls.APPEND,
+                Calls.Append::group,
+                (replica, append) -> replica.inbox().append(append));
+        route(
+                Calls.PING,
+                Calls.Append::group,
+                (replica, ping) -> replica.inbox().ping(ping));
+        route(
+                Calls.VOTE,
+                Calls.Encoded::group,
+                (replica, request) -> replica.inbox().vote(request));
+        route(
+                Calls.STAND,
+                Calls.Encoded::group,
+                (replica, request) -> replica.inbox().stand(request));
+        route(
+                RecoveryElection.REPORT,
+                group -> group,
+                (replica, _) -> replica.inbox().report());
+        route(
+                RecoveryElection.PROMISE,
+                RecoveryElection.Claim::group,
+                (replica, claim) -> replica.inbox().promise(claim));
+        route(Calls.PIECE, Calls.Piece::group, (replica, piece) -> done(replica.receive(piece)));
+        route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
     }
 
     private <Q, R> void route(
-            Rpc<Q, R> rpc, Function<Q, UUID> group, BiFunction<RatisCopy, Q, CompletableFuture<R>> handler) {
+            Rpc<Q, R> rpc, Function<Q, UUID> group, BiFunction<RatisReplica, Q, CompletableFuture<R>> handler) {
         transport.serve(rpc, (_, request) -> {
-            RatisCopy copy = copies.get(group.apply(request));
-            return copy != null
-                    ? handler.apply(copy, request)
+            RatisReplica replica = replicas.get(group.apply(request));
+            return replica != null
+                    ? handler.apply(replica, request)
                     : CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error(
-                            transport.self(), " has no copy of group ", group.apply(request)));
+                            transport.self(), " has no replica of group ", group.apply(request)));
         });
     }
 
@@ -67,15 +82,16 @@ public final class RatisHost implements RaftHost {
     }
 
     @Override
-    public RaftCopy open(UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure)
+    public RaftReplica open(
+            UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure)
             throws IOException {
-        if (copies.containsKey(group)) {
-            throw new IllegalStateException("a copy of group " + group + " is already open");
+        if (replicas.containsKey(group)) {
+            throw new IllegalStateException("a replica of group " + group + " is already open");
         }
-        RatisCopy copy = new RatisCopy(this, group, folder, members, machine, onFailure);
-        copy.start();
-        copies.put(group, copy);
-        return copy;
+        RatisReplica replica = new RatisReplica(this, group, folder, members, machine, onFailure);
+        replica.start();
+        replicas.put(group, replica);
+        return replica;
     }
 
     /** Limits the snapshot bytes that this node sends and receives, together. It starts at 100 MB a second. */
@@ -107,15 +123,15 @@ public final class RatisHost implements RaftHost {
         return throttle;
     }
 
-    void forget(UUID group, RatisCopy copy) {
-        copies.remove(group, copy);
+    void forget(UUID group, RatisReplica replica) {
+        replicas.remove(group, replica);
     }
 
-    /** Closes the copies side by side, since Ratis takes up to a second over each. */
+    /** Closes the replicas side by side, since Ratis takes up to a second over each. */
     @Override
     public void close() {
         try (ExecutorService closers = Executors.newCachedThreadPool()) {
-            copies.values().forEach(copy -> closers.execute(copy::close));
+            replicas.values().forEach(replica -> closers.execute(replica::close));
         }
     }
 }

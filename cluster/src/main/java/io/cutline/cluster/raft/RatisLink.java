@@ -68,7 +68,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
         return parameters;
     }
 
-    /** One for each follower, while this copy leads. */
+    /** One for each follower, while this replica leads. */
     Collection<Replicator> replicators() {
         replicators.removeIf(replicator -> !replicator.isCurrent());
         return replicators;
@@ -87,7 +87,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     }
 
     /**
-     * Gives up as soon as the copy stops being a candidate. Until its election ends, Ratis holds back its reply to the
+     * Gives up as soon as the replica stops being a candidate. Until its election ends, Ratis holds back its reply to the
      * candidate or leader that ended it, and a silent peer would stretch that to a whole timeout.
      */
     @Override
@@ -101,10 +101,10 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
             canvassed.set(true);
             if (reply == null) {
                 reply = switch (wiring.gate().stand(term)) {
-                    case Gate.Candidacy.Ask _ -> ask(request);
-                    case Gate.Candidacy.Granted _ -> answer(request, true, request.getCandidateTerm());
-                    case Gate.Candidacy.Advance(long later) -> answer(request, false, later);
-                    case Gate.Candidacy.Wait _ -> null;
+                    case RecoveryGate.Candidacy.Ask _ -> ask(request);
+                    case RecoveryGate.Candidacy.Granted _ -> answer(request, true, request.getCandidateTerm());
+                    case RecoveryGate.Candidacy.Advance(long later) -> answer(request, false, later);
+                    case RecoveryGate.Candidacy.Wait _ -> null;
                 };
             }
             Optional<RequestVoteReplyProto> answer =
@@ -116,7 +116,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
         throw new InterruptedIOException("no longer a candidate");
     }
 
-    /** A leader tells a removed candidate to shut down, but closing a copy is for its owner. */
+    /** A leader tells a removed candidate to shut down, but closing a replica is for its owner. */
     private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) {
         ByteString peer = request.getServerRequest().getReplyId();
         return (request.getPreVote() ? hearFrom(peer) : CompletableFuture.completedFuture(null))
@@ -126,12 +126,12 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
                         .build());
     }
 
-    /** Granting a pre-vote restarts the peer's election timer, so a copy that cannot hear the answer must not ask. */
+    /** Granting a pre-vote restarts the peer's election timer, so a replica that cannot hear the answer must not ask. */
     private CompletableFuture<?> hearFrom(ByteString peer) {
         return wiring.transport()
                 .call(
                         peer.toStringUtf8(),
-                        RollCall.REPORT,
+                        RecoveryElection.REPORT,
                         wiring.group(),
                         wiring.settings().electionTimeout());
     }

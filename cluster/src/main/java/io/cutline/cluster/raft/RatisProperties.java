@@ -15,7 +15,7 @@ import org.apache.ratis.util.TimeDuration;
 /** How Ratis is set up. */
 final class RatisProperties {
     /** The most that one append carries. */
-    static final int BATCH_BYTES = 4 * Part.MAX_BYTES;
+    static final int BATCH_BYTES = 4 * EntryChunk.MAX_BYTES;
 
     private RatisProperties() {}
 
@@ -31,7 +31,7 @@ final class RatisProperties {
     private static void setTimes(RaftProperties properties, RaftSettings settings) {
         Rpc.setTimeoutMin(properties, time(settings.electionTimeout()));
         Rpc.setTimeoutMax(properties, time(settings.longestElectionTimeout()));
-        // A copy stands at once and waits at the gate, so that it leads the moment a roll call chooses it.
+        // A replica stands at once and waits at the gate, so that it leads the moment a recovery election chooses it.
         setFirstElectionTimeout(properties, Duration.ofMillis(10));
         // By default a leader that lost touch sits out ten seconds, and a server that was paused for a minute closes.
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
@@ -45,7 +45,7 @@ final class RatisProperties {
                 properties, TimeDuration.ONE_SECOND);
     }
 
-    /** Ratis reads this anew for each wait, until the copy first meets a leader or a candidate. */
+    /** Ratis reads this anew for each wait, until the replica first meets a leader or a candidate. */
     static void setFirstElectionTimeout(RaftProperties properties, Duration timeout) {
         Rpc.setFirstElectionTimeoutMax(properties, time(timeout));
         Rpc.setFirstElectionTimeoutMin(properties, time(timeout));
@@ -58,8 +58,8 @@ final class RatisProperties {
         Log.setPurgeGap(properties, 1);
         Log.setLogMetadataEnabled(properties, false);
         Log.setAppendEntriesComposeEnabled(properties, false);
-        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(Part.MAX_BYTES + 1024));
-        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(Part.MAX_BYTES + 2048));
+        Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(EntryChunk.MAX_BYTES + 1024));
+        Log.setWriteBufferSize(properties, SizeInBytes.valueOf(EntryChunk.MAX_BYTES + 2048));
         // Proposals has the limits that count. Ratis's must never bind, for it would block or refuse half an entry.
         SizeInBytes unbounded = SizeInBytes.valueOf(4L * Proposals.MAX_BYTES);
         RaftServerConfigKeys.Write.setByteLimit(properties, unbounded);

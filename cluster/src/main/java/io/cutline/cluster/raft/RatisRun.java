@@ -72,7 +72,7 @@ final class RatisRun implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             server.close();
             throw new IOException(
-                    "cannot start the Raft copy in " + wiring.folder().root(), e);
+                    "cannot start the Raft replica in " + wiring.folder().root(), e);
         }
     }
 
@@ -108,7 +108,7 @@ final class RatisRun implements AutoCloseable {
         return Optional.ofNullable(division.getInfo().getLeaderId()).map(RaftPeerId::toString);
     }
 
-    /** Whether this copy leads in this term, and has applied all that came before it. */
+    /** Whether this replica leads in this term, and has applied all that came before it. */
     boolean leads(long term) {
         return term() == term && isLeader() && division.getInfo().isLeaderReady() && term() == term;
     }
@@ -145,7 +145,7 @@ final class RatisRun implements AutoCloseable {
         return division.getInfo().isLeader();
     }
 
-    /** Whether this copy stands, but has done nothing about it since the last call. */
+    /** Whether this replica stands, but has done nothing about it since the last call. */
     boolean isIdleCandidate() {
         return !link.hasCanvassed() && division.getInfo().isCandidate();
     }
@@ -186,7 +186,7 @@ final class RatisRun implements AutoCloseable {
     }
 
     /** Calls the group directly: the server would pass the request to another thread and wait for it. */
-    CompletableFuture<RaftClientReply> append(Part part) throws IOException {
+    CompletableFuture<RaftClientReply> append(EntryChunk part) throws IOException {
         return ((RaftClientAsynchronousProtocol) division)
                 .submitClientRequestAsync(RaftClientRequest.newBuilder()
                         .setClientId(client)

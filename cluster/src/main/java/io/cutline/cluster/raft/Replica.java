@@ -2,9 +2,9 @@ package io.cutline.cluster.raft;
 
 import java.io.IOException;
 
-/** An open copy of a group: its member of the Raft group, and the state behind it. */
+/** An open replica of a group: its member of the Raft group, and the state behind it. */
 public interface Replica extends AutoCloseable {
-    RaftCopy raft();
+    RaftReplica raft();
 
     /** For each of its shards, in order. */
     long[] documentCounts();
@@ -12,7 +12,7 @@ public interface Replica extends AutoCloseable {
     /** Whether it would soon refuse writes, if it led, for want of disk space. */
     boolean isShortOfSpace();
 
-    /** Reads its files against their checksums. Slow. Damage is a {@link CorruptCopyException}. */
+    /** Reads its files against their checksums. Slow. Damage is a {@link CorruptReplicaException}. */
     void verify() throws IOException;
 
     @Override

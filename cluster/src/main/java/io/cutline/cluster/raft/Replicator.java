@@ -41,11 +41,11 @@ final class Replicator extends LogAppenderBase {
     private final Wiring wiring;
     private final SnapshotSender snapshots;
     private final FollowerInfo follower;
-    private final Ration ration;
+    private final ReplicationLimit replicationLimit;
     private final String node;
     private final long term;
     private volatile long contactNanos = System.nanoTime();
-    private volatile boolean doubtful;
+    private volatile boolean recovering;
     private Machine.Position installed = Machine.Position.NONE;
     private long toldCommit = UNTOLD;
     private long stepBack = 1;
@@ -62,7 +62,7 @@ final class Replicator extends LogAppenderBase {
         this.snapshots = snapshots;
         this.follower = follower;
         node = follower.getId().toString();
-        ration = new Ration(division, node, siblings);
+        replicationLimit = new ReplicationLimit(division, node, siblings);
         term = division.getInfo().getCurrentTerm();
         // A new member may be filled from the log; Ratis would otherwise wait for a snapshot to have been tried.
         follower.setAttemptedToInstallSnapshot();
@@ -76,8 +76,8 @@ final class Replicator extends LogAppenderBase {
         return follower.getMatchIndex();
     }
 
-    Trailing.Follower progress() {
-        return new Trailing.Follower(node, matchIndex(), doubtful);
+    ReconfigurationLimit.Follower progress() {
+        return new ReconfigurationLimit.Follower(node, matchIndex(), recovering);
     }
 
     boolean isCurrent() {
@@ -107,7 +107,7 @@ final class Replicator extends LogAppenderBase {
 
     private void step() throws IOException, InterruptedException {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
-        long end = ration.end();
+        long end = replicationLimit.end();
         long waitMillis = next < end ? 0 : millisUntilHeartbeat();
         if (waitMillis > 0) {
             boolean heldBack = next < getRaftLog().getNextIndex();
@@ -125,8 +125,10 @@ final class Replicator extends LogAppenderBase {
     }
 
     private long millisUntilHeartbeat() {
-        boolean news = getRaftLog().getLastCommittedIndex() > toldCommit;
-        long pause = news ? COMMIT_LINGER_MILLIS : wiring.settings().heartbeat().toMillis();
+        boolean stateUpdate = getRaftLog().getLastCommittedIndex() > toldCommit;
+        long pause = stateUpdate
+                ? COMMIT_LINGER_MILLIS
+                : wiring.settings().heartbeat().toMillis();
         return pause - follower.getLastRpcSendTime().elapsedTimeMs();
     }
 
@@ -144,7 +146,7 @@ final class Replicator extends LogAppenderBase {
                     bytes < RatisProperties.BATCH_BYTES
                             && from + entries.size() < end
                             && (entry = getRaftLog().get(from + entries.size())) != null; ) {
-                entries.add(ration.withoutTimeAlone(entry));
+                entries.add(replicationLimit.withoutTimeAlone(entry));
                 bytes += entry.getSerializedSize();
             }
             return entries;
@@ -163,16 +165,16 @@ final class Replicator extends LogAppenderBase {
         switch (await(send(Calls.APPEND, previous, entries, commit, APPEND_TIMEOUT))) {
             case Calls.AppendReply.Answered(byte[] message) -> {
                 toldCommit = commit;
-                doubtful = false;
+                recovering = false;
                 handle(AppendEntriesReplyProto.parseFrom(message), next, last);
             }
-            case Calls.AppendReply.Refused(Gate.Refusal refusal) -> {
+            case Calls.AppendReply.Refused(RecoveryGate.Refusal refusal) -> {
                 // Whatever it acknowledged may be gone. This is the only way to make Ratis forget it.
                 follower.setSnapshotIndex(-1);
                 follower.setNextIndex(getRaftLog().getNextIndex());
                 wiring.admissions().refused(node, term, refusal);
                 toldCommit = UNTOLD;
-                doubtful = refusal.doubtful();
+                recovering = refusal.recovering();
             }
             case Calls.AppendReply.Busy _ -> Thread.sleep(RETRY_PAUSE);
         }
@@ -256,7 +258,7 @@ final class Replicator extends LogAppenderBase {
                         .clearCommitInfos()
                         .build();
         if (!wiring.gate().mayLead(term) || !isCurrent()) {
-            throw ErrorCode.UNAVAILABLE.error("this copy may not lead in term ", term);
+            throw ErrorCode.UNAVAILABLE.error("this replica may not lead in term ", term);
         }
         follower.updateLastRpcSendTime(entries.isEmpty());
         Calls.Append append =

@@ -57,7 +57,7 @@ final class SnapshotReceiver implements AutoCloseable {
 
     private void join(UUID id) throws IOException {
         if (closed) {
-            throw ErrorCode.UNAVAILABLE.error("the Raft copy is closed");
+            throw ErrorCode.UNAVAILABLE.error("the Raft replica is closed");
         }
         if (!transfer.equals(Optional.of(id))) {
             discard();

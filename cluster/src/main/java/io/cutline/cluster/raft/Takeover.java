@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A follower's way to replace a leader that lags, but is heard often enough to put off an election. It stands as if it
  * had been handed the lead, so the leader, whose every message may take seconds, has no part in it. Raft is safe
- * whoever stands and whenever. Checked several times a second, in turn with the copy's messages.
+ * whoever stands and whenever. Checked several times a second, in turn with the replica's messages.
  */
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -42,11 +42,11 @@ final class Takeover {
         if (leader.isEmpty() || !attempt.isDone()) {
             return;
         }
-        List<CompletableFuture<Gate.Report>> allies = alliesAgainst(leader.get(), voters).stream()
+        List<CompletableFuture<RecoveryGate.Report>> allies = alliesAgainst(leader.get(), voters).stream()
                 .map(ally -> wiring.transport()
                         .call(
                                 ally,
-                                RollCall.REPORT,
+                                RecoveryElection.REPORT,
                                 wiring.group(),
                                 wiring.settings().electionTimeout()))
                 .toList();
@@ -70,7 +70,7 @@ final class Takeover {
     }
 
     /** Losing would leave the group with no leader. And one that has gone silent is left to the election that is due. */
-    private void standIfSureToWin(String leader, long term, List<Gate.Report> allies) throws IOException {
+    private void standIfSureToWin(String leader, long term, List<RecoveryGate.Report> allies) throws IOException {
         RatisRun ratis = run.get();
         boolean wouldWin = wiring.gate().isTrusted()
                 && ratis.term() == term
@@ -78,7 +78,7 @@ final class Takeover {
                 && allies.stream()
                         .allMatch(ally -> ally.trusted()
                                 && ally.term() == term
-                                && ally.merit().last().compareTo(ratis.last()) <= 0);
+                                && ally.logPosition().last().compareTo(ratis.last()) <= 0);
         if (wouldWin
                 && inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4))
                 && ratis.standInPlaceOf(leader)) {

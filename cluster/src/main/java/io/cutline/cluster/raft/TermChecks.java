@@ -23,7 +23,7 @@ import java.util.function.Function;
 final class TermChecks {
     public record Question(List<UUID> groups) {}
 
-    /** The terms of those groups of which the node has a trusted copy. */
+    /** The terms of those groups of which the node has a trusted replica. */
     public record Terms(Map<UUID, Long> terms) {}
 
     static final Rpc<Question, Terms> TERMS = Rpc.of("raft.terms", Rpc.Lane.CONTROL, Question.class, Terms.class);
@@ -33,7 +33,7 @@ final class TermChecks {
     private final Scheduler scheduler;
     private List<Check> waiting = new ArrayList<>();
 
-    /** @param trustedTerm the term of this node's copy of a group, if it has one and that is trusted */
+    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted */
     TermChecks(Transport transport, Scheduler scheduler, Function<UUID, OptionalLong> trustedTerm) {
         this.transport = transport;
         this.scheduler = scheduler;
@@ -44,7 +44,7 @@ final class TermChecks {
         });
     }
 
-    /** The caller has just seen that its own copy leads in {@code term}. */
+    /** The caller has just seen that its own replica leads in {@code term}. */
     CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters) {
         Check check = new Check(group, term, voters);
         check.answer(transport.self(), true);

@@ -5,9 +5,9 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
- * The parts of a copy that outlive one run of Ratis.
+ * The parts of a replica that outlive one run of Ratis.
  *
- * @param fail fails the copy
+ * @param fail fails the replica
  */
 record Wiring(
         UUID group,
@@ -16,6 +16,6 @@ record Wiring(
         Throttle throttle,
         LogFolder folder,
         Machine machine,
-        Gate gate,
+        RecoveryGate gate,
         Admissions admissions,
         Consumer<Throwable> fail) {}

@@ -1,8 +1,8 @@
 /**
- * Makes this node's copies match the metadata.
+ * Makes this node's replicas match the metadata.
  *
- * <p>Each copy has a thread of its own, {@link io.cutline.cluster.recovery.KeptCopy}, which opens, reopens, rebuilds and at last deletes
- * it. While the copy leads its group, the same thread is the group's {@link io.cutline.cluster.recovery.Steward}, and moves it toward its
+ * <p>Each replica has a thread of its own, {@link io.cutline.cluster.recovery.ManagedReplica}, which opens, reopens, rebuilds and at last deletes
+ * it. While the replica leads its group, the same thread is the group's {@link io.cutline.cluster.recovery.Reconfigurer}, and moves it toward its
  * target. Neither keeps a plan: each looks at what is and takes one step, so any crash is followed by the right next step.
  */
 package io.cutline.cluster.recovery;

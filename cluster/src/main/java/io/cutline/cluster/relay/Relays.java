@@ -56,7 +56,7 @@ public final class Relays {
     private final Catalog catalog;
     private final Tree tree;
     private final Map<String, Rpc<?, ?>> rpcs = new HashMap<>();
-    private final Trickle<Load, Receipt> carriage;
+    private final StreamingCall<Load, Receipt> carriage;
     private final Map<String, List<Waiting>> byHop = new HashMap<>();
     private long gridVersion = -1;
     private Grid grid;
@@ -75,7 +75,7 @@ public final class Relays {
         this.catalog = catalog;
         this.tree = tree;
         carried.forEach(rpc -> rpcs.put(rpc.name(), rpc));
-        carriage = new Trickle<>(
+        carriage = new StreamingCall<>(
                 transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
         scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).forEach(health::watch));
     }

@@ -29,14 +29,14 @@ public interface Admin {
 
     CompletableFuture<Void> deleteUser(String name);
 
-    /** Starts or stops moving every copy off a node. */
+    /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);
 
-    /** Removes a node that is down from the list of nodes. Refused while it holds a copy. */
+    /** Removes a node that is down from the list of nodes. Refused while it holds a replica. */
     CompletableFuture<Void> forgetNode(String node);
 
     /**
-     * Lets each group of the index that has no leader go on with the copies on the nodes that are up, or empty if there
+     * Lets each group of the index that has no leader go on with the replicas on the nodes that are up, or empty if there
      * are none. Acknowledged writes may be lost, so the index gets a new epoch. It gets one too if every group has a
      * leader, which is the way out when a leader has come back without some of its writes. If the index is being deleted, the
      * deletion stops waiting for its groups to be fenced.
@@ -49,7 +49,7 @@ public interface Admin {
      */
     CompletableFuture<Void> acceptMetadataLoss();
 
-    /** Asks every node how its copies are now. Never fails: without the metadata, the answer is red. */
+    /** Asks every node how its replicas are now. Never fails: without the metadata, the answer is red. */
     CompletableFuture<Health> health();
 
     /** The first health that is {@code wanted} or better, or else the last one seen before the timeout. */

@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * One version of the metadata. Each node holds a copy, which may lag. The maps are by name, and in its order.
+ * One version of the metadata. Each node holds a replica, which may lag. The maps are by name, and in its order.
  *
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
  * @param deletions the indices that are being deleted. They are not among {@code indices}
@@ -88,7 +88,7 @@ public record ClusterState(
      * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
      * members, up or not. After an accepted loss, the operator has chosen to go on with what is left.
      */
-    public boolean awaitsSecondCopy(IndexInfo index, GroupInfo group) {
+    public boolean awaitsSecondReplica(IndexInfo index, GroupInfo group) {
         return group.members().size() == 1 && index.settings().replicas() > 0 && index.epoch() == 0 && staying() >= 3;
     }
 

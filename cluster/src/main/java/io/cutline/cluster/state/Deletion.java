@@ -7,13 +7,13 @@ import java.util.function.Predicate;
 /**
  * An index that is being deleted. Its name stays taken until every group is fenced, and no node can answer from it.
  *
- * <p>A node that hears of a deletion closes its copies for good: after a restart it opens none before it has the newest
- * metadata. A group is <i>fenced</i> once the copies that may still be open are too few for a quorum, since every write
+ * <p>A node that hears of a deletion closes its replicas for good: after a restart it opens none before it has the newest
+ * metadata. A group is <i>fenced</i> once the replicas that may still be open are too few for a quorum, since every write
  * and every real-time read needs one.
  *
  * @param index the index's uuid
- * @param groups as they were when the deletion began. No copy is placed anywhere else afterwards
- * @param forced an operator has said that the copies out of reach are gone for good
+ * @param groups as they were when the deletion began. No replica is placed anywhere else afterwards
+ * @param forced an operator has said that the replicas out of reach are gone for good
  */
 public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
     public static Deletion of(IndexInfo index) {
@@ -24,7 +24,7 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
         return new Deletion(index, groups, true);
     }
 
-    /** Those nodes whose copies are open and keep some group from being fenced. Empty once all are fenced. */
+    /** Those nodes whose replicas are open and keep some group from being fenced. Empty once all are fenced. */
     public List<String> unfenced(Predicate<String> hasClosed) {
         return groups.stream()
                 .filter(group -> group.started() && !forced)

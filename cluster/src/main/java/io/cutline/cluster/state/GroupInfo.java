@@ -7,9 +7,9 @@ import java.util.stream.Stream;
 /**
  * A run of one index's shards that share a Raft log, and so a leader and a set of nodes.
  *
- * @param members the nodes that hold its copies
- * @param target the nodes that should. It differs from {@code members} while a copy moves. The first should lead
- * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their copies until the
+ * @param members the nodes that hold its replicas
+ * @param target the nodes that should. It differs from {@code members} while a replica moves. The first should lead
+ * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
  * @param started false until it has had a leader. Before that it holds no write, and may be replaced
  */
@@ -23,7 +23,7 @@ public record GroupInfo(
         boolean started,
         Rescue rescue) {
     /**
-     * The last time that an operator made the group go on without a majority. Any other copy from before then may hold writes that the
+     * The last time that an operator made the group go on without a majority. Any other replica from before then may hold writes that the
      * group has dropped.
      *
      * @param number counts them from 1
@@ -50,7 +50,7 @@ public record GroupInfo(
         return members.contains(node) || target.contains(node) || abandoned.contains(node);
     }
 
-    /** Every node that may have a copy now. */
+    /** Every node that may have a replica now. */
     public List<String> hosts() {
         return Stream.of(members, target, abandoned)
                 .flatMap(List::stream)

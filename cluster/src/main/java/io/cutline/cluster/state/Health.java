@@ -11,7 +11,7 @@ import java.util.Set;
  * @param state the metadata that the rest was judged against
  * @param answering the nodes that answered
  * @param metadataLeader the node that leads the metadata, which also assembles cuts
- * @param copies one for each copy that each shard has or should have, by index and shard
+ * @param replicas one for each replica that each shard has or should have, by index and shard
  * @param problems in plain words, what keeps the status from being green
  */
 public record Health(
@@ -19,11 +19,11 @@ public record Health(
         ClusterState state,
         Set<String> answering,
         Optional<String> metadataLeader,
-        List<Copy> copies,
+        List<Replica> replicas,
         List<String> problems) {
     /** From best to worst. */
     public enum Status {
-        /** Every copy is there, out of doubt and caught up. */
+        /** Every replica is there, trusted and caught up. */
         GREEN,
         /** Every group has a leader. */
         YELLOW,
@@ -34,17 +34,17 @@ public record Health(
         }
     }
 
-    public enum CopyState {
+    public enum ReplicaState {
         STARTED,
-        /** Started, and about to be replaced by a copy on another node. */
+        /** Started, and about to be replaced by a replica on another node. */
         RELOCATING,
-        /** Opening, doubtful, or catching up. */
+        /** Opening, recovering, or catching up. */
         INITIALIZING,
         /** It has no node, or its node does not answer. */
         UNASSIGNED
     }
 
-    /** One copy of one shard. */
-    public record Copy(
-            String index, int shard, Optional<String> node, boolean leader, CopyState state, OptionalLong docs) {}
+    /** One replica of one shard. */
+    public record Replica(
+            String index, int shard, Optional<String> node, boolean leader, ReplicaState state, OptionalLong docs) {}
 }

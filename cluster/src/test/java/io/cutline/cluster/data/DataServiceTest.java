@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A node's copies in the moments before they are closed. */
+/** A node's replicas in the moments before they are closed. */
 class DataServiceTest {
     private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
     private static final IndexInfo INDEX =
@@ -65,7 +65,7 @@ class DataServiceTest {
                         transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
                 LuceneShardStore store = new LuceneShardStore(System::nanoTime);
                 DataService data = new DataService(transport, catalog, raft, store, folder, InstantSource.system());
-                GroupCopy _ = data.open(INDEX, GROUP, folder.resolve("copy"), _ -> {})) {
+                GroupReplica _ = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
             await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));
             assertThat(data.shard(INDEX.uuid(), 0, 0)).isPresent();
             assertThat(data.shard(new UUID(0, 3), 0, 0)).isEmpty();
@@ -75,7 +75,7 @@ class DataServiceTest {
             assertThat(data.shard(INDEX.uuid(), 1, 0)).isPresent();
             assertThat(vouches(data)).isTrue();
 
-            // This node was out of reach, and is already wanted for a new copy.
+            // This node was out of reach, and is already wanted for a new replica.
             goOnWith(GROUP.rescuedOn(List.of("n1")).movingTo(List.of("n1", "n0")));
             assertThat(vouches(data)).isFalse();
             assertThat(data.shard(INDEX.uuid(), 1, 0)).isEmpty();
@@ -84,7 +84,7 @@ class DataServiceTest {
 
     /** Each commit ends only once the other has begun. */
     @Test
-    void aStoppingNodeCheckpointsItsCopiesSideBySide() throws IOException {
+    void aStoppingNodeCheckpointsItsReplicasSideBySide() throws IOException {
         GroupInfo other = new GroupInfo(new UUID(0, 4), 1, 1, List.of("n0"), List.of("n0"));
         Phaser commits = new Phaser(2);
         try (NettyTransport transport =
@@ -99,8 +99,8 @@ class DataServiceTest {
                         new ListStore(commits::arriveAndAwaitAdvance),
                         folder,
                         InstantSource.system());
-                GroupCopy first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
-                GroupCopy second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {
+                GroupReplica first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
+                GroupReplica second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {
             applyAnEntry(first, GROUP);
             applyAnEntry(second, other);
             try {
@@ -112,12 +112,12 @@ class DataServiceTest {
         }
     }
 
-    private static void applyAnEntry(GroupCopy copy, GroupInfo group) {
-        var leading = (GroupCalls.Leading.Yes)
-                await().atMost(Duration.ofSeconds(60)).until(copy::leading, GroupCalls.Leading.Yes.class::isInstance);
+    private static void applyAnEntry(GroupReplica replica, GroupInfo group) {
+        var leading = (GroupCalls.Leading.Yes) await().atMost(Duration.ofSeconds(60))
+                .until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
         var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
         var request = new GroupCalls.Request(group.id(), leading.term(), leading.appliedIndex(), entry);
-        assertThat(copy.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+        assertThat(replica.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {

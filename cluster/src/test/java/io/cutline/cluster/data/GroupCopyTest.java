@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.NotAppended;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
@@ -71,7 +71,7 @@ class GroupCopyTest {
         assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
     }
 
-    /** Otherwise this copy would number the document's next version differently from a copy that never restarted. */
+    /** Otherwise this replica would number the document's next version differently from a replica that never restarted. */
     @Test
     void aTombstoneThatExpiredUnderFailedWritesStaysExpiredAfterARestart() throws IOException {
         Write delete = new Write.Delete("id", Optional.empty());
@@ -105,8 +105,8 @@ class GroupCopyTest {
         private boolean refused;
 
         @Override
-        public RaftCopy.Status status() {
-            return new RaftCopy.Status(RaftCopy.Role.LEADER, 1, Optional.empty(), GROUP.members(), -1, -1);
+        public RaftReplica.Status status() {
+            return new RaftReplica.Status(RaftReplica.Role.LEADER, 1, Optional.empty(), GROUP.members(), -1, -1);
         }
 
         @Override
@@ -135,15 +135,16 @@ class GroupCopyTest {
     }
 
     private WriteResult apply(long timeMillis, Mapping known, Write write) throws IOException {
-        Entry entry = new Entry(UUID.randomUUID(), timeMillis, Optional.of(known), onShard(write));
+        WriteEntry entry = new WriteEntry(UUID.randomUUID(), timeMillis, Optional.of(known), onShard(write));
         return machine.apply(
-                        new Machine.Position(1, index++), Codec.of(Entry.class).encode(entry))
+                        new Machine.Position(1, index++),
+                        Codec.of(WriteEntry.class).encode(entry))
                 .results()
                 .getFirst();
     }
 
-    private static List<Entry.ShardWrites> onShard(Write write) {
-        return List.of(new Entry.ShardWrites(0, List.of(write)));
+    private static List<WriteEntry.ShardWrites> onShard(Write write) {
+        return List.of(new WriteEntry.ShardWrites(0, List.of(write)));
     }
 
     private static Write put(String source) {

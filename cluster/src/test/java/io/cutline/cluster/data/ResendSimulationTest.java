@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftCopy;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
@@ -58,7 +58,7 @@ class ResendSimulationTest {
     }
 
     @Test
-    void whileNoCopyRestartsEveryWriteGetsThrough() {
+    void whileNoReplicaRestartsEveryWriteGetsThrough() {
         Seeds.run(
                 200,
                 500,
@@ -66,7 +66,7 @@ class ResendSimulationTest {
                         .allMatch(WriteResult.Applied.class::isInstance));
     }
 
-    /** With two nodes a side the grid is a cube, and the copies are up to three hops from the client. */
+    /** With two nodes a side the grid is a cube, and the replicas are up to three hops from the client. */
     @Test
     void everyWriteGetsThroughOnceThoughItsRelaysFail() {
         Seeds.run(
@@ -219,12 +219,12 @@ class ResendSimulationTest {
         }
 
         private final class Led implements LeaderLog {
-            private final ModelLog<Logged>.Copy copy;
+            private final ModelLog<Logged>.Replica replica;
             private final Map<Integer, Outcome> outcomes = new HashMap<>();
 
             Led(SimNode node, GroupMachine machine) {
                 long replayAfter = machine.durable().index();
-                copy = log.open(node, count -> {
+                replica = log.open(node, count -> {
                     Logged logged = log.committed().get(count - 1);
                     if (count - 1 > replayAfter) {
                         unchecked(() -> outcomes.put(
@@ -235,25 +235,26 @@ class ResendSimulationTest {
             }
 
             @Override
-            public RaftCopy.Status status() {
-                RaftCopy.Role role = copy.leadingTerm().isPresent() ? RaftCopy.Role.LEADER : RaftCopy.Role.FOLLOWER;
-                return new RaftCopy.Status(
+            public RaftReplica.Status status() {
+                RaftReplica.Role role =
+                        replica.leadingTerm().isPresent() ? RaftReplica.Role.LEADER : RaftReplica.Role.FOLLOWER;
+                return new RaftReplica.Status(
                         role,
-                        copy.leadingTerm().orElse(0),
+                        replica.leadingTerm().orElse(0),
                         Optional.empty(),
                         MEMBERS,
-                        copy.applied() - 1,
-                        copy.applied() - 1);
+                        replica.applied() - 1,
+                        replica.applied() - 1);
             }
 
             @Override
             public CompletableFuture<Object> submit(long term, byte[] entry) {
-                return copy.append(term, new Logged(term, entry)).thenApply(outcomes::get);
+                return replica.append(term, new Logged(term, entry)).thenApply(outcomes::get);
             }
 
             @Override
             public CompletableFuture<Boolean> confirmLeadership(long term) {
-                return copy.confirmLeadership(term);
+                return replica.confirmLeadership(term);
             }
         }
     }

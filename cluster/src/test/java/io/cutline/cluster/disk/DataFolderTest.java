@@ -27,7 +27,7 @@ class DataFolderTest {
     void join() throws IOException {
         try (DataFolder folder = DataFolder.open(root, "a")) {
             folder.writeRoster(ROSTER);
-            folder.copy(ROSTER.cluster()).create();
+            folder.replica(ROSTER.cluster()).create();
         }
     }
 
@@ -52,22 +52,22 @@ class DataFolderTest {
     }
 
     @Test
-    void copiesOfNoKnownOwnerAreRefused() throws IOException {
+    void replicasOfNoKnownOwnerAreRefused() throws IOException {
         Files.delete(root.resolve("node"));
         Files.delete(root.resolve("node.spare"));
-        assertRefused("a", "holds copies");
+        assertRefused("a", "holds replicas");
     }
 
     @Test
     void whatWasFirstSetAsideOutlivesAFailedRebuild() throws IOException {
         try (DataFolder folder = DataFolder.open(root, "a")) {
-            CopyFolder copy = folder.copy(ROSTER.cluster());
-            Files.writeString(copy.path().resolve("data"), "original");
-            copy.setAside();
-            copy.create();
-            copy.setAside();
+            ReplicaFolder replica = folder.replica(ROSTER.cluster());
+            Files.writeString(replica.path().resolve("data"), "original");
+            replica.setAside();
+            replica.create();
+            replica.setAside();
             assertThat(root.resolve("damaged/" + ROSTER.cluster() + "/data")).hasContent("original");
-            copy.delete();
+            replica.delete();
             assertThat(folder.groups()).isEmpty();
         }
     }

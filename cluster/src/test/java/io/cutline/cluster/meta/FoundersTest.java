@@ -3,10 +3,10 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.cutline.cluster.admin.Census;
 import io.cutline.cluster.admin.ClusterAdmin;
+import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.recovery.CopyCalls;
+import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -47,7 +47,7 @@ class FoundersTest {
                 submitted.complete(change.command());
             }
             return rpc.equals(MetadataCalls.SYNC)
-                    ? CompletableFuture.completedFuture((R) news())
+                    ? CompletableFuture.completedFuture((R) stateUpdate())
                     : new CompletableFuture<>();
         }
 
@@ -56,7 +56,7 @@ class FoundersTest {
     }
 
     /** The first state lists nobody. */
-    private synchronized MetadataCalls.News news() {
+    private synchronized MetadataCalls.StateUpdate stateUpdate() {
         ClusterState state = new ClusterState(listed.size() + 1, listed, Map.of(), VOTERS);
         FOUNDERS.stream().skip(listed.size()).findFirst().ifPresent(name -> listed.put(name, node(name)));
         return new MetadataCalls.Changed(
@@ -69,15 +69,15 @@ class FoundersTest {
     }
 
     @Test
-    void anIndexThatIsAskedForMeanwhileGetsAllItsCopies() {
+    void anIndexThatIsAskedForMeanwhileGetsAllItsReplicas() {
         Transport leader = new Leader();
         try (ThreadScheduler scheduler = new ThreadScheduler("metadata")) {
             MetadataClient client = new MetadataClient(node("a"), leader, scheduler, () -> Optional.of(VOTERS));
             try (ClusterAdmin admin = new ClusterAdmin(
                     client,
                     Optional::empty,
-                    new CopyCalls(leader),
-                    new Census(leader, scheduler),
+                    new ReplicaCalls(leader),
+                    new StatusCollector(leader, scheduler),
                     new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client))) {
                 client.start(_ -> true, _ -> {});
                 await().atMost(Duration.ofMinutes(1))

@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.rpc.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,8 +12,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A host whose one copy always leads, and commits each entry a millisecond later. */
-final class InstantLog implements RaftHost, RaftCopy {
+/** A host whose one replica always leads, and commits each entry a millisecond later. */
+final class InstantLog implements RaftHost, RaftReplica {
     private final Scheduler scheduler;
     private Machine machine;
     private long index;
@@ -23,7 +23,8 @@ final class InstantLog implements RaftHost, RaftCopy {
     }
 
     @Override
-    public RaftCopy open(UUID group, Path folder, List<String> members, Machine opened, Consumer<Throwable> onFailure) {
+    public RaftReplica open(
+            UUID group, Path folder, List<String> members, Machine opened, Consumer<Throwable> onFailure) {
         machine = opened;
         return this;
     }

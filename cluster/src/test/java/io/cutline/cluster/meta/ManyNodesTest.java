@@ -2,7 +2,7 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.placement.Layout;
+import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
@@ -53,7 +53,7 @@ class ManyNodesTest {
     void theyJoinAndFollowChangesAtLittleCostAndASlowOneChangesNothing() {
         assertThat(clients).allMatch(client -> client.joined().isDone());
         // The model log cannot change its voters, so that move stays under way.
-        List<GroupInfo> groups = Layout.groups(state(), new IndexSettings(480, 2, 1), sim.random());
+        List<GroupInfo> groups = InitialPlacement.groups(state(), new IndexSettings(480, 2, 1), sim.random());
         submit(new Command.CreateIndex(
                 new IndexInfo("i", new UUID(0, 2), 0, false, new IndexSettings(480, 2, 1), Mapping.EMPTY, groups)));
         sim.run(Duration.ofSeconds(2));

@@ -28,7 +28,7 @@ class MetadataMachineTest {
     private long index;
 
     @Test
-    void aResentRequestIsAppliedOnceAlsoOnACopyBuiltFromASnapshot(@TempDir Path received, @TempDir Path other)
+    void aResentRequestIsAppliedOnceAlsoOnAReplicaBuiltFromASnapshot(@TempDir Path received, @TempDir Path other)
             throws IOException {
         MetadataMachine machine = new MetadataMachine(folder, () -> {});
         MetadataMachine.Request delete = request(new Command.DeleteIndex("a"));
@@ -51,7 +51,7 @@ class MetadataMachineTest {
         assertThat(apply(rebuilt, delete)).isEqualTo(outcome);
         assertThat(rebuilt.state()).isEqualTo(machine.state());
         assertThat(rebuilt.state().version()).isEqualTo(4);
-        assertThat(rebuilt.bulletin()).containsExactly(1);
+        assertThat(rebuilt.metadataBlob()).containsExactly(1);
     }
 
     @ParameterizedTest

@@ -1,8 +1,8 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.raft.RaftCopy;
 import io.cutline.cluster.raft.RaftHost;
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import java.nio.file.Path;
@@ -13,12 +13,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A host whose one copy is a member of a {@link ModelLog}. */
-final class ModelHost implements RaftHost, RaftCopy {
+/** A host whose one replica is a member of a {@link ModelLog}. */
+final class ModelHost implements RaftHost, RaftReplica {
     private final SimNode node;
     private final ModelLog<byte[]> log;
     private final List<Object> results = new ArrayList<>();
-    private ModelLog<byte[]>.Copy copy;
+    private ModelLog<byte[]>.Replica replica;
 
     ModelHost(SimNode node, ModelLog<byte[]> log) {
         this.node = node;
@@ -26,9 +26,9 @@ final class ModelHost implements RaftHost, RaftCopy {
     }
 
     @Override
-    public RaftCopy open(
+    public RaftReplica open(
             UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure) {
-        copy = log.open(
+        replica = log.open(
                 node,
                 count -> results.add(((MetadataMachine) machine)
                         .apply(
@@ -41,26 +41,26 @@ final class ModelHost implements RaftHost, RaftCopy {
     public Status status() {
         return new Status(
                 role(),
-                copy.leadingTerm().orElse(0),
+                replica.leadingTerm().orElse(0),
                 Optional.empty(),
                 log.members(),
-                copy.applied() - 1,
-                copy.applied() - 1);
+                replica.applied() - 1,
+                replica.applied() - 1);
     }
 
     @Override
     public Role role() {
-        return copy.leadingTerm().isPresent() ? Role.LEADER : Role.FOLLOWER;
+        return replica.leadingTerm().isPresent() ? Role.LEADER : Role.FOLLOWER;
     }
 
     @Override
     public CompletableFuture<Object> submit(long term, byte[] entry) {
-        return copy.append(term, entry).thenApply(results::get);
+        return replica.append(term, entry).thenApply(results::get);
     }
 
     @Override
     public CompletableFuture<Boolean> confirmLeadership(long term) {
-        return copy.confirmLeadership(term);
+        return replica.confirmLeadership(term);
     }
 
     @Override

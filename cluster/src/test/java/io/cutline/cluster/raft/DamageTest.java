@@ -4,7 +4,7 @@ import static io.cutline.cluster.raft.TestGroup.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -33,7 +33,7 @@ class DamageTest {
     }
 
     @Test
-    void aMachineThatThrowsFailsItsCopyAloneAndLosesNothing() throws IOException {
+    void aMachineThatThrowsFailsItsReplicaAloneAndLosesNothing() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
             Node leader = group.leader("a");
@@ -54,7 +54,7 @@ class DamageTest {
 
     /** A file in the place of the log's folder makes every later write to it fail. */
     @Test
-    void aLogThatCannotBeWrittenFailsItsCopyAsLeaderOrFollower() throws IOException {
+    void aLogThatCannotBeWrittenFailsItsReplicaAsLeaderOrFollower() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             for (String name : List.of("a", "b")) {
                 group.assertWhole();
@@ -79,7 +79,7 @@ class DamageTest {
     void aLeaderWhoseDiskHangsHandsOver() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
-            RatisCopy stuck = (RatisCopy) group.leader("a").copy;
+            RatisReplica stuck = (RatisReplica) group.leader("a").replica;
             // Every sync of the log takes this lock.
             synchronized (stuck.folder()) {
                 group.write(3, 10);
@@ -115,7 +115,7 @@ class DamageTest {
                     Files.readString(voters, StandardCharsets.ISO_8859_1).replace('b', 'x'),
                     StandardCharsets.ISO_8859_1);
             group.start("c");
-            assertThat(group.node("c").copy.status().members()).containsExactly("a", "b", "c");
+            assertThat(group.node("c").replica.status().members()).containsExactly("a", "b", "c");
             group.assertWhole();
         }
     }
@@ -126,7 +126,7 @@ class DamageTest {
             group.writeAndTruncate();
             group.write(6, 8 << 10);
             group.stop("a");
-            List<Segment> segments = group.log("a").segments();
+            List<LogSegment> segments = group.log("a").segments();
             Path vote = segments.getFirst().file().resolveSibling("raft-meta");
 
             group.backUp("a");
@@ -148,7 +148,7 @@ class DamageTest {
 
     private static void assertCorrupt(TestGroup group, String message) throws IOException {
         assertThatThrownBy(() -> group.start("a"))
-                .isInstanceOf(CorruptCopyException.class)
+                .isInstanceOf(CorruptReplicaException.class)
                 .hasMessageContaining(message);
         group.restore("a");
         group.backUp("a");

@@ -6,10 +6,10 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * The winner of a roll call writes its first entry, the power goes, and it returns without its disk. The others go on, and
+ * The winner of a recovery election writes its first entry, the power goes, and it returns without its disk. The others go on, and
  * then the disk is put back. If they have used its term again, two logs that differ end in the same term and index.
  */
-final class FoundDiskStory extends DoubtStory {
+final class FoundDiskStory extends RecoveryStory {
     private static final Duration WHILE = Duration.ofSeconds(10);
 
     FoundDiskStory(long seed) {
@@ -21,7 +21,7 @@ final class FoundDiskStory extends DoubtStory {
         names.forEach(name -> disks.put(name, new Disk()));
         restartAll();
         sim.run(WHILE);
-        // An entry that it alone has makes this copy win the next roll call.
+        // An entry that it alone has makes this replica win the next recovery election.
         leader().orElseThrow().write(1);
         String winner = restartAll();
 
@@ -45,6 +45,6 @@ final class FoundDiskStory extends DoubtStory {
     }
 
     private Optional<ModelRaft> leader() {
-        return copies.values().stream().filter(ModelRaft::leads).findFirst();
+        return replicas.values().stream().filter(ModelRaft::leads).findFirst();
     }
 }

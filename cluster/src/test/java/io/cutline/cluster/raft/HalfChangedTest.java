@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Faults that strike while a copy's log ends in voters that are not the group's last word. */
+/** Faults that strike while a replica's log ends in voters that are not the group's last word. */
 @Execution(ExecutionMode.CONCURRENT)
 class HalfChangedTest {
     private static final List<String> THREE = List.of("a", "b", "c");
@@ -22,11 +22,11 @@ class HalfChangedTest {
     Path folder;
 
     @Test
-    void aCopyRefilledAsFarAsItsTimeAloneDoesNotLeadAlone() throws IOException {
+    void aReplicaRefilledAsFarAsItsTimeAloneDoesNotLeadAlone() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a")) {
-            group.write(3 * RatisProperties.BATCH_BYTES / Part.MAX_BYTES, Part.MAX_BYTES - 100);
+            group.write(3 * RatisProperties.BATCH_BYTES / EntryChunk.MAX_BYTES, EntryChunk.MAX_BYTES - 100);
             group.start("b", "c");
-            group.leader().copy.changeMembers(THREE).join();
+            group.leader().replica.changeMembers(THREE).join();
             group.assertWhole();
             group.leader("b");
             group.stop("a");
@@ -40,7 +40,7 @@ class HalfChangedTest {
             eventually().until(() -> !group.node("a").machine.entries().isEmpty());
             group.stop("a");
             group.start("a", THREE);
-            throughout().until(() -> group.node("a").role() == RaftCopy.Role.DOUBTFUL);
+            throughout().until(() -> group.node("a").role() == RaftReplica.Role.RECOVERING);
 
             mend(group);
             group.assertWhole();
@@ -58,8 +58,8 @@ class HalfChangedTest {
                     group.writeAtOnce(1);
                 }
             };
-            leader.copy.changeMembers(List.of("a", "b"));
-            eventually().until(() -> isChanging(group, "b") && leader.role() != RaftCopy.Role.LEADER);
+            leader.replica.changeMembers(List.of("a", "b"));
+            eventually().until(() -> isChanging(group, "b") && leader.role() != RaftReplica.Role.LEADER);
             group.stop("a");
             group.wipe("a");
             mend(group);
@@ -83,7 +83,7 @@ class HalfChangedTest {
                     group.cut("b", node);
                 }
             };
-            leader.copy.changeMembers(THREE);
+            leader.replica.changeMembers(THREE);
             eventually().until(() -> Stream.of("b", "c", "d").allMatch(node -> isChanging(group, node)));
             group.stop("a");
             throughout().until(() -> group.currentLeader().isEmpty());
@@ -102,7 +102,7 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "b");
             group.start("c", "d");
-            group.leader("b").copy.changeMembers(members).join();
+            group.leader("b").replica.changeMembers(members).join();
             group.stop("a");
             group.assertWhole();
             group.stop("b", "c", "d");
@@ -112,7 +112,7 @@ class HalfChangedTest {
             group.start("a", members);
             TestGroup.Node old = group.open("b", members);
             throughout().until(() -> group.currentLeader().isEmpty());
-            old.copy.expectMembers(members, List.of("a", "b", "c", "d"));
+            old.replica.expectMembers(members, List.of("a", "b", "c", "d"));
             throughout().until(() -> group.currentLeader().isEmpty());
 
             group.stop("a");
@@ -128,13 +128,13 @@ class HalfChangedTest {
         try (TestGroup group = new TestGroup(folder, "a", "b")) {
             backUp(group, "a", "b");
             group.start("c");
-            group.leader().copy.changeMembers(THREE).join();
+            group.leader().replica.changeMembers(THREE).join();
             group.assertWhole();
             group.stop("a", "b", "c");
 
             for (String name : members) {
                 group.restore(name);
-                group.open(name, members).copy.expectMembers(members, THREE);
+                group.open(name, members).replica.expectMembers(members, THREE);
             }
             throughout().until(() -> group.currentLeader().isEmpty());
 
@@ -163,6 +163,6 @@ class HalfChangedTest {
     }
 
     private static boolean isChanging(TestGroup group, String node) {
-        return !((RatisCopy) group.node(node).copy).voters().previous().isEmpty();
+        return !((RatisReplica) group.node(node).replica).voters().previous().isEmpty();
     }
 }

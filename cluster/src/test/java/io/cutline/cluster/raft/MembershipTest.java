@@ -5,7 +5,7 @@ import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +31,7 @@ class MembershipTest {
             group.stop("c");
             group.writeAndTruncate();
             group.start("d", FOUNDERS);
-            group.leader().copy.changeMembers(List.of("a", "b", "d")).join();
+            group.leader().replica.changeMembers(List.of("a", "b", "d")).join();
             group.assertWhole();
             assertThat(group.node("d").machine.installs).hasValue(1);
 
@@ -43,21 +43,21 @@ class MembershipTest {
             group.assertWhole();
             group.stop("a", "b", "d");
             group.start("a", "b", "d");
-            assertThat(group.node("b").copy.status().members()).containsExactly("a", "b", "d");
+            assertThat(group.node("b").replica.status().members()).containsExactly("a", "b", "d");
             group.assertWhole();
         }
     }
 
     @Test
-    void aLoneCopyMovesAndTheOldOneDoesNotFail() throws IOException {
+    void aLoneReplicaMovesAndTheOldOneDoesNotFail() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a")) {
             group.write(5, 100);
             group.start("b", List.of("a"));
             Node old = group.leader();
-            assertThatThrownBy(old.copy.changeMembers(List.of("b"))::join).hasMessageContaining("hand over first");
-            old.copy.changeMembers(List.of("a", "b")).join();
-            group.leader("b").copy.changeMembers(List.of("b")).join();
-            assertThat(group.node("b").copy.status().members()).containsExactly("b");
+            assertThatThrownBy(old.replica.changeMembers(List.of("b"))::join).hasMessageContaining("hand over first");
+            old.replica.changeMembers(List.of("a", "b")).join();
+            group.leader("b").replica.changeMembers(List.of("b")).join();
+            assertThat(group.node("b").replica.status().members()).containsExactly("b");
             throughout().until(() -> old.role() == Role.FOLLOWER && group.tryWrite(0));
             group.stop("a");
             group.assertWhole();
@@ -65,13 +65,13 @@ class MembershipTest {
     }
 
     @Test
-    void aRemovedCopyThatKeptRunningCanBeAddedAgain() throws IOException {
+    void aRemovedReplicaThatKeptRunningCanBeAddedAgain() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
-            group.leader("a").copy.changeMembers(List.of("a", "b")).join();
+            group.leader("a").replica.changeMembers(List.of("a", "b")).join();
             throughout().until(() -> group.node("c").failures.isEmpty());
             group.write(3, 100);
-            group.leader().copy.changeMembers(FOUNDERS).join();
+            group.leader().replica.changeMembers(FOUNDERS).join();
             group.assertWhole();
         }
     }
@@ -80,7 +80,7 @@ class MembershipTest {
     void aChangeCannotBeCalledOffBehindItsBack() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
-            RaftCopy leader = group.leader().copy;
+            RaftReplica leader = group.leader().replica;
             List<String> four = List.of("a", "b", "c", "d");
             CompletableFuture<Void> first = leader.changeMembers(four);
             CompletableFuture<Void> second = leader.changeMembers(four);
@@ -115,12 +115,12 @@ class MembershipTest {
     }
 
     @Test
-    void theLeadIsNotHandedToACopyThatIsAway() throws IOException {
+    void theLeadIsNotHandedToAReplicaThatIsAway() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
             Node leader = group.leader("a");
             group.stop("c");
-            assertThatThrownBy(leader.copy.transferLeadership("c")::join).hasMessageContaining("no trusted copy");
+            assertThatThrownBy(leader.replica.transferLeadership("c")::join).hasMessageContaining("no trusted replica");
             group.assertWhole();
         }
     }
@@ -131,13 +131,13 @@ class MembershipTest {
             group.write(5, 100);
             group.assertWhole();
             group.stop("a", "b");
-            group.node("c").copy.forceMembers(List.of("c")).join();
+            group.node("c").replica.forceMembers(List.of("c")).join();
             group.assertWhole();
-            assertThat(group.leader().term()).isGreaterThan(RaftCopy.TERMS_SKIPPED_BY_FORCE);
+            assertThat(group.leader().term()).isGreaterThan(RaftReplica.TERMS_SKIPPED_BY_FORCE);
             group.stop("c");
             group.start("c");
             group.start("d", List.of("c"));
-            group.leader().copy.changeMembers(List.of("c", "d")).join();
+            group.leader().replica.changeMembers(List.of("c", "d")).join();
             group.assertWhole();
         }
     }
@@ -150,10 +150,10 @@ class MembershipTest {
             group.write(5, 100);
             group.stop("a", "c");
             group.start("b", "c");
-            group.node("b").copy.forceMembers(List.of("b", "c")).join();
-            group.node("c").copy.forceMembers(List.of("b", "c")).join();
+            group.node("b").replica.forceMembers(List.of("b", "c")).join();
+            group.node("c").replica.forceMembers(List.of("b", "c")).join();
             group.assertWhole();
-            assertThat(group.node("b").copy.status().members()).containsExactly("b", "c");
+            assertThat(group.node("b").replica.status().members()).containsExactly("b", "c");
         }
     }
 }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Raft at its plainest, wired to the real gate, admissions, roll call and term checks as Ratis is. It has no pre-vote, and
+ * Raft at its plainest, wired to the real gate, admissions, recovery election and term checks as Ratis is. It has no pre-vote, and
  * never forgets what a follower acknowledged, which both make things harder. Voters change as they do in Ratis.
  */
 final class ModelRaft implements LogView {
@@ -28,20 +28,20 @@ final class ModelRaft implements LogView {
         NONE,
         /** Plain Raft. */
         NO_GATE,
-        /** A leader admits a copy on its own word. */
+        /** A leader admits a replica on its own word. */
         MARKER_NOT_COMMITTED,
-        /** An admitted copy votes before it has caught up. */
+        /** An admitted replica votes before it has caught up. */
         TRUSTED_ON_ADMISSION,
-        /** A roll call needs only a majority. */
-        ROLL_CALL_OF_A_MAJORITY,
-        DOUBTFUL_COPY_CONFIRMS,
-        /** A copy is refilled with the entries that once made it the only voter. */
+        /** A recovery election needs only a majority. */
+        ELECTION_BY_A_MAJORITY,
+        RECOVERING_REPLICA_CONFIRMS,
+        /** A replica is refilled with the entries that once made it the only voter. */
         REFILLED_WITH_ITS_TIME_ALONE,
         /** A voter that is joining or leaving gets entries as soon as any other. */
-        NO_RATION,
-        /** A roll call is left out because of a voter that has stopped voting. */
+        NO_REPLICATION_LIMIT,
+        /** A recovery election is left out because of a voter that has stopped voting. */
         STOPPED_VOTER_COUNTED,
-        /** A roll call asks only the voters that the log names. */
+        /** A recovery election asks only the voters that the log names. */
         LOGGED_VOTERS_SUFFICE
     }
 
@@ -59,14 +59,15 @@ final class ModelRaft implements LogView {
 
     public record Vote(long term, Machine.Position last) {}
 
-    public record Append(long term, Gate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
+    public record Append(
+            long term, RecoveryGate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
 
-    public record Reply(long term, boolean agreed, Optional<Gate.Refusal> refusal) {}
+    public record Reply(long term, boolean agreed, Optional<RecoveryGate.Refusal> refusal) {}
 
     /** Everything is synced at once. Losing it is a separate fault. */
     static final class Disk {
         long term;
-        long pledgedTerm;
+        long promisedTerm;
         String vote = "";
         final List<Entry> log = new ArrayList<>();
 
@@ -79,13 +80,13 @@ final class ModelRaft implements LogView {
             return index;
         }
 
-        Disk copy() {
-            Disk copy = new Disk();
-            copy.term = term;
-            copy.pledgedTerm = pledgedTerm;
-            copy.vote = vote;
-            copy.log.addAll(log);
-            return copy;
+        Disk duplicate() {
+            Disk replica = new Disk();
+            replica.term = term;
+            replica.promisedTerm = promisedTerm;
+            replica.vote = vote;
+            replica.log.addAll(log);
+            return replica;
         }
     }
 
@@ -111,8 +112,8 @@ final class ModelRaft implements LogView {
     private final RandomGenerator random;
     private final Bug bug;
     private final Owner owner;
-    private final Gate gate;
-    private final RollCall rollCall;
+    private final RecoveryGate gate;
+    private final RecoveryElection recoveryElection;
     private final Admissions admissions = new Admissions(this);
     private final TermChecks termChecks;
     private final Map<String, Progress> followers = new TreeMap<>();
@@ -123,8 +124,8 @@ final class ModelRaft implements LogView {
     private final long patienceNanos;
 
     private static final class Progress {
-        Trailing trailing;
-        boolean doubtful;
+        ReconfigurationLimit trailing;
+        boolean recovering;
         int next;
         int match = -1;
         long contactNanos;
@@ -140,44 +141,44 @@ final class ModelRaft implements LogView {
         standAtNanos = node.nanoTime();
         // Safety must not rest on a leader resigning promptly.
         patienceNanos = random.nextLong(2, 12) * ELECTION_NANOS;
-        gate = new Gate(node.self(), false, this, random::nextLong);
+        gate = new RecoveryGate(node.self(), false, this, random::nextLong);
         if (configuration().all().size() == 1) {
             gate.reset();
         }
         termChecks = new TermChecks(
                 node,
                 node,
-                _ -> isTrusted() || bug == Bug.DOUBTFUL_COPY_CONFIRMS
+                _ -> isTrusted() || bug == Bug.RECOVERING_REPLICA_CONFIRMS
                         ? OptionalLong.of(disk.term)
                         : OptionalLong.empty());
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
         node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
-        node.serve(RollCall.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
+        node.serve(RecoveryElection.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
         node.serve(
-                RollCall.PLEDGE,
+                RecoveryElection.PROMISE,
                 (_, claim) -> CompletableFuture.completedFuture(
-                        new RollCall.Answer(gate.pledge(claim.term(), claim.last()))));
-        rollCall = new RollCall(GROUP, node, node, this, gate, admissions);
+                        new RecoveryElection.Answer(gate.promise(claim.term(), claim.last()))));
+        recoveryElection = new RecoveryElection(GROUP, node, node, this, gate, admissions);
         expectMembers(members);
-        if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ROLL_CALL_OF_A_MAJORITY) {
-            rollCall.trustVoters();
+        if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ELECTION_BY_A_MAJORITY) {
+            recoveryElection.trustVoters();
         }
         if (bug != Bug.NO_GATE) {
-            rollCall.start();
+            recoveryElection.start();
         }
         node.repeat(Duration.ofMillis(100), this::tick);
     }
 
-    private Gate.Report report() {
-        Gate.Report report = gate.report();
-        Gate.Merit merit = report.merit();
+    private RecoveryGate.Report report() {
+        RecoveryGate.Report report = gate.report();
+        RecoveryGate.LogPosition logPosition = report.logPosition();
         return bug == Bug.STOPPED_VOTER_COUNTED && report.trusted()
-                ? new Gate.Report(
+                ? new RecoveryGate.Report(
                         report.term(),
                         true,
                         report.leading(),
                         report.voters(),
-                        new Gate.Merit(merit.last(), true, -1, false))
+                        new RecoveryGate.LogPosition(logPosition.last(), true, -1, false))
                 : report;
     }
 
@@ -186,7 +187,7 @@ final class ModelRaft implements LogView {
     }
 
     void expectMembers(List<String> members) {
-        rollCall.expect(members, owner.target());
+        recoveryElection.expect(members, owner.target());
     }
 
     boolean leads() {
@@ -209,14 +210,14 @@ final class ModelRaft implements LogView {
             if (!configuration().isEligible(node.self())) {
                 return;
             }
-            switch (isTrusted() ? new Gate.Candidacy.Ask() : gate.stand(disk.term + 1)) {
-                case Gate.Candidacy.Ask _ -> askForVotes();
-                case Gate.Candidacy.Granted _ -> {
+            switch (isTrusted() ? new RecoveryGate.Candidacy.Ask() : gate.stand(disk.term + 1)) {
+                case RecoveryGate.Candidacy.Ask _ -> askForVotes();
+                case RecoveryGate.Candidacy.Granted _ -> {
                     stand();
                     takeOffice();
                 }
-                case Gate.Candidacy.Advance(long term) -> see(term);
-                case Gate.Candidacy.Wait _ -> {}
+                case RecoveryGate.Candidacy.Advance(long term) -> see(term);
+                case RecoveryGate.Candidacy.Wait _ -> {}
             }
         }
     }
@@ -324,7 +325,7 @@ final class ModelRaft implements LogView {
     private Progress progressOf(String peer) {
         return followers.computeIfAbsent(peer, _ -> {
             Progress progress = new Progress();
-            progress.trailing = new Trailing(peer, configuration());
+            progress.trailing = new ReconfigurationLimit(peer, configuration());
             progress.next = disk.log.size();
             progress.contactNanos = node.nanoTime();
             return progress;
@@ -346,7 +347,7 @@ final class ModelRaft implements LogView {
     private void replicate(String peer, Progress progress) {
         long term = disk.term;
         int from = progress.next;
-        int to = Math.clamp(rationEnd(progress.trailing), from, from + BATCH);
+        int to = Math.clamp(replicationLimitEnd(progress.trailing), from, from + BATCH);
         List<Entry> entries = IntStream.range(from, to)
                 .mapToObj(index -> entryFor(peer, index))
                 .toList();
@@ -356,7 +357,8 @@ final class ModelRaft implements LogView {
             if (!leads() || disk.term != term) {
                 return;
             }
-            progress.doubtful = reply.refusal().filter(Gate.Refusal::doubtful).isPresent();
+            progress.recovering =
+                    reply.refusal().filter(RecoveryGate.Refusal::recovering).isPresent();
             if (reply.refusal().isPresent()) {
                 admissions.refused(peer, term, reply.refusal().get());
                 return;
@@ -372,13 +374,13 @@ final class ModelRaft implements LogView {
         });
     }
 
-    private long rationEnd(Trailing trailing) {
-        if (bug == Bug.NO_RATION || !trailing.appliesUnder(configuration())) {
+    private long replicationLimitEnd(ReconfigurationLimit trailing) {
+        if (bug == Bug.NO_REPLICATION_LIMIT || !trailing.appliesUnder(configuration())) {
             return disk.log.size();
         }
-        List<Trailing.Follower> held = followers.entrySet().stream()
-                .map(follower -> new Trailing.Follower(
-                        follower.getKey(), follower.getValue().match, follower.getValue().doubtful))
+        List<ReconfigurationLimit.Follower> held = followers.entrySet().stream()
+                .map(follower -> new ReconfigurationLimit.Follower(
+                        follower.getKey(), follower.getValue().match, follower.getValue().recovering))
                 .toList();
         return trailing.end(configuration(), disk.configured(), held, disk.log.size() - 1);
     }
@@ -392,7 +394,7 @@ final class ModelRaft implements LogView {
 
     private Reply onAppend(String from, Append append) {
         if (bug != Bug.NO_GATE) {
-            Optional<Gate.Refusal> refusal = gate.admit(append.term(), append.pass());
+            Optional<RecoveryGate.Refusal> refusal = gate.admit(append.term(), append.pass());
             if (refusal.isPresent() || !gate.mayFollow(append.term())) {
                 return new Reply(0, false, refusal);
             }
@@ -470,13 +472,13 @@ final class ModelRaft implements LogView {
     }
 
     @Override
-    public long pledgedTerm() {
-        return disk.pledgedTerm;
+    public long promisedTerm() {
+        return disk.promisedTerm;
     }
 
     @Override
-    public void storePledge(long term) {
-        disk.pledgedTerm = term;
+    public void storePromise(long term) {
+        disk.promisedTerm = term;
     }
 
     @Override
@@ -491,7 +493,7 @@ final class ModelRaft implements LogView {
 
     @Override
     public Voters voters() {
-        if (bug != Bug.ROLL_CALL_OF_A_MAJORITY) {
+        if (bug != Bug.ELECTION_BY_A_MAJORITY) {
             return configuration();
         }
         return new Voters(

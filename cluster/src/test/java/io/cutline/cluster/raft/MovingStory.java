@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * The same faults while voters are added, removed and swapped. Only one disk is lost at a time, as several old disks can
  * make up a whole earlier set of voters.
  */
-final class MovingStory extends DoubtStory {
+final class MovingStory extends RecoveryStory {
     /** Nodes that lost their disk and have not been trusted since. */
     private final Set<String> recovering = new TreeSet<>();
 
@@ -22,7 +22,7 @@ final class MovingStory extends DoubtStory {
 
     @Override
     void disturb(String name) {
-        recovering.removeIf(other -> copies.get(other).isTrusted());
+        recovering.removeIf(other -> replicas.get(other).isTrusted());
         switch (random.nextInt(8)) {
             case 0 -> move();
             case 1 -> strikeInMidChange(name);
@@ -44,7 +44,7 @@ final class MovingStory extends DoubtStory {
             next.add(NODES.get(random.nextInt(NODES.size())));
         }
         target = List.copyOf(next);
-        tellCopies();
+        tellReplicas();
         for (String joining : target) {
             if (!names.contains(joining)) {
                 names.add(joining);
@@ -74,12 +74,12 @@ final class MovingStory extends DoubtStory {
 
     private Optional<String> leaderInMidChange() {
         return names.stream()
-                .filter(name -> copies.get(name).leads()
-                        && !copies.get(name).configuration().previous().isEmpty())
+                .filter(name -> replicas.get(name).leads()
+                        && !replicas.get(name).configuration().previous().isEmpty())
                 .findFirst();
     }
 
-    /** Cuts a copy's log short among the configurations of the past. */
+    /** Cuts a replica's log short among the configurations of the past. */
     private void restartInMidRefill(String name) {
         replaceDisk(name, new Disk());
         sim.runUntil(() -> !disks.get(name).log.isEmpty(), Duration.ofSeconds(4));
@@ -87,8 +87,8 @@ final class MovingStory extends DoubtStory {
         start(name);
     }
 
-    private void tellCopies() {
-        copies.values().forEach(copy -> copy.expectMembers(members));
+    private void tellReplicas() {
+        replicas.values().forEach(replica -> replica.expectMembers(members));
     }
 
     private void runBriefly(int mostMillis) {
@@ -103,22 +103,22 @@ final class MovingStory extends DoubtStory {
                 .isPresent();
     }
 
-    /** As the metadata does: it records a finished move, and the copies that are left over are deleted. */
+    /** As the metadata does: it records a finished move, and the replicas that are left over are deleted. */
     private void settle() {
         if (hasMoved()) {
             members = target;
             names.stream()
                     .filter(name -> !members.contains(name))
                     .forEach(name -> node(name).crash());
-            List.of(names, disks.keySet(), copies.keySet(), recovering).forEach(nodes -> nodes.retainAll(members));
-            tellCopies();
+            List.of(names, disks.keySet(), replicas.keySet(), recovering).forEach(nodes -> nodes.retainAll(members));
+            tellReplicas();
         }
     }
 
     /** A disk from a time alone carries a mark, and is emptied if it ever returns. */
     @Override
     void backUp(String name) {
-        backups.put(name, hasLoneVoter() ? new Disk() : disks.get(name).copy());
+        backups.put(name, hasLoneVoter() ? new Disk() : disks.get(name).duplicate());
     }
 
     @Override

@@ -5,7 +5,7 @@ import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cutline.cluster.raft.RaftCopy.Role;
+import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -30,8 +30,8 @@ class ReplicationTest {
         try (TestGroup group = new TestGroup(folder, "b", "a", "c")) {
             Node leader = group.leader();
             assertThat(leader.self()).isEqualTo("b");
-            assertThat(leader.copy.submit(leader.term(), new byte[0]).join()).isEqualTo(1);
-            assertThat(leader.copy.status().members()).containsExactly("a", "b", "c");
+            assertThat(leader.replica.submit(leader.term(), new byte[0]).join()).isEqualTo(1);
+            assertThat(leader.replica.status().members()).containsExactly("a", "b", "c");
             group.assertWhole();
         }
     }
@@ -45,7 +45,7 @@ class ReplicationTest {
             group.start("a");
             group.assertWhole();
             assertThat(group.leader()
-                            .copy
+                            .replica
                             .confirmLeadership(group.leader().term())
                             .join())
                     .isTrue();
@@ -56,8 +56,8 @@ class ReplicationTest {
     void anEntryOfTwentyMegabytesArrivesWhole() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.write(1, 20 << 20);
-            group.write(1, Part.MAX_BYTES - 1);
-            group.write(1, Part.MAX_BYTES);
+            group.write(1, EntryChunk.MAX_BYTES - 1);
+            group.write(1, EntryChunk.MAX_BYTES);
             group.assertWhole();
         }
     }
@@ -66,9 +66,9 @@ class ReplicationTest {
     void anEntryForAnotherTermOrToAFollowerIsRefused() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             Node leader = group.leader("a");
-            assertThatThrownBy(leader.copy.submit(leader.term() - 1, new byte[1])::join)
+            assertThatThrownBy(leader.replica.submit(leader.term() - 1, new byte[1])::join)
                     .hasCauseInstanceOf(NotAppended.class);
-            assertThatThrownBy(group.node("b").copy.submit(leader.term(), new byte[1])::join)
+            assertThatThrownBy(group.node("b").replica.submit(leader.term(), new byte[1])::join)
                     .hasCauseInstanceOf(NotAppended.class);
             group.assertWhole();
             assertThat(leader.machine.entries()).hasSize(1);
@@ -81,12 +81,12 @@ class ReplicationTest {
             group.assertWhole();
             Node old = group.leader();
             long term = old.term();
-            assertThat(old.copy.confirmLeadership(term).join()).isTrue();
+            assertThat(old.replica.confirmLeadership(term).join()).isTrue();
             group.isolate(old.self());
             List<CompletableFuture<Object>> lost = IntStream.range(0, 50)
-                    .mapToObj(_ -> old.copy.submit(term, new byte[1000]))
+                    .mapToObj(_ -> old.replica.submit(term, new byte[1000]))
                     .toList();
-            assertThat(old.copy.confirmLeadership(term).join()).isFalse();
+            assertThat(old.replica.confirmLeadership(term).join()).isFalse();
             eventually().until(() -> lost.stream().allMatch(CompletableFuture::isCompletedExceptionally));
             group.write(60, 10);
             group.heal();
@@ -105,7 +105,7 @@ class ReplicationTest {
             group.cut("c", "a");
             AtomicInteger values = new AtomicInteger();
             eventually().until(() -> {
-                deaf.copy.submit(term, ("v" + values.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
+                deaf.replica.submit(term, ("v" + values.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
                 return group.currentLeader()
                         .filter(leader -> !leader.equals(deaf))
                         .isPresent();
@@ -131,7 +131,7 @@ class ReplicationTest {
     }
 
     @Test
-    void aLaggingCopyInstallsASnapshotAndCanThenLead() throws IOException {
+    void aLaggingReplicaInstallsASnapshotAndCanThenLead() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             group.assertWhole();
             group.leader("a");

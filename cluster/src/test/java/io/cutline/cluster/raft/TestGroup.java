@@ -63,7 +63,7 @@ final class TestGroup implements AutoCloseable {
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
         volatile ListMachine machine;
-        volatile RaftCopy copy;
+        volatile RaftReplica replica;
 
         Node(String name) throws IOException {
             network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -107,12 +107,12 @@ final class TestGroup implements AutoCloseable {
             network.serve(rpc, handler);
         }
 
-        RaftCopy.Role role() {
-            return copy.status().role();
+        RaftReplica.Role role() {
+            return replica.status().role();
         }
 
         long term() {
-            return copy.status().term();
+            return replica.status().term();
         }
 
         void stop() {
@@ -137,7 +137,7 @@ final class TestGroup implements AutoCloseable {
         return await().atMost(Duration.ofSeconds(60)).pollDelay(Duration.ZERO).pollInterval(Duration.ofMillis(10));
     }
 
-    /** For what must not happen: several election timeouts, and several roll calls. */
+    /** For what must not happen: several election timeouts, and several recovery elections. */
     static ConditionFactory throughout() {
         return eventually().during(Duration.ofSeconds(3)).atMost(Duration.ofSeconds(20));
     }
@@ -148,17 +148,17 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    /** The copy goes by its log's word on who the voters are. */
+    /** The replica goes by its log's word on who the voters are. */
     void start(String name, List<String> members) throws IOException {
-        open(name, members).copy.expectMembers(List.of(), List.of());
+        open(name, members).replica.expectMembers(List.of(), List.of());
     }
 
-    /** The copy has yet to be told whom to expect. */
+    /** The replica has yet to be told whom to expect. */
     Node open(String name, List<String> members) throws IOException {
         Node node = new Node(name);
         try {
             node.machine = new ListMachine(root.resolve(name).resolve("machine"));
-            node.copy =
+            node.replica =
                     node.host.open(id, root.resolve(name).resolve("raft"), members, node.machine, node.failures::add);
         } catch (IOException e) {
             node.stop();
@@ -248,7 +248,7 @@ final class TestGroup implements AutoCloseable {
 
     Optional<Node> currentLeader() {
         return nodes.values().stream()
-                .filter(node -> node.role() == RaftCopy.Role.LEADER)
+                .filter(node -> node.role() == RaftReplica.Role.LEADER)
                 .max(Comparator.comparingLong(Node::term));
     }
 
@@ -259,7 +259,7 @@ final class TestGroup implements AutoCloseable {
     /** Hands the lead to this node. */
     Node leader(String name) {
         eventually().ignoreExceptions().until(() -> {
-            leader().copy.transferLeadership(name).join();
+            leader().replica.transferLeadership(name).join();
             return leader().self().equals(name);
         });
         return node(name);
@@ -271,7 +271,7 @@ final class TestGroup implements AutoCloseable {
         Optional<Node> leader = currentLeader();
         boolean written = leader.isPresent()
                 && leader.get()
-                        .copy
+                        .replica
                         .submit(leader.get().term(), value.getBytes(StandardCharsets.UTF_8))
                         .orTimeout(5, TimeUnit.SECONDS)
                         .handle((_, failure) -> failure == null)
@@ -294,7 +294,7 @@ final class TestGroup implements AutoCloseable {
     void writeAtOnce(int count) {
         Node leader = leader();
         for (int i = 0; i < count; i++) {
-            leader.copy.submit(
+            leader.replica.submit(
                     leader.term(), String.valueOf(attempts.incrementAndGet()).getBytes(StandardCharsets.UTF_8));
         }
     }
@@ -307,7 +307,7 @@ final class TestGroup implements AutoCloseable {
             eventually().until(() -> node.machine.entries().contains(acknowledged.getLast()));
             starts.put(node.self(), node.machine.entries().size() - 6L);
         }
-        // Only now: a leader that truncated sooner would send a slow copy a snapshot, which leaves it no log at all.
+        // Only now: a leader that truncated sooner would send a slow replica a snapshot, which leaves it no log at all.
         for (Node node : nodes.values()) {
             node.machine.commit();
         }
@@ -315,12 +315,12 @@ final class TestGroup implements AutoCloseable {
                 eventually().until(() -> log(name).segments().getFirst().start() > start));
     }
 
-    /** Every running copy is trusted, and holds the same entries: all that were acknowledged, in order, none twice. */
+    /** Every running replica is trusted, and holds the same entries: all that were acknowledged, in order, none twice. */
     void assertWhole() {
         write(1, 0);
         eventually()
                 .until(() -> nodes.values().stream()
-                        .allMatch(node -> node.role() != RaftCopy.Role.DOUBTFUL
+                        .allMatch(node -> node.role() != RaftReplica.Role.RECOVERING
                                 && node.machine.entries().contains(acknowledged.getLast())));
         List<String> entries = leader().machine.entries();
         assertThat(entries).doesNotHaveDuplicates().containsSubsequence(acknowledged);

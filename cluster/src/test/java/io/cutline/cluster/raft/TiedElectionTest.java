@@ -16,7 +16,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Of two copies that stand at once, only one may get the other's pre-vote. */
+/** Of two replicas that stand at once, only one may get the other's pre-vote. */
 class TiedElectionTest {
     private static final String HELD_BACK = "goes first";
 
@@ -31,9 +31,9 @@ class TiedElectionTest {
             group.isolate("b");
             Machine.Position last = group.node("a")
                     .network
-                    .call("b", RollCall.REPORT, group.id(), Duration.ofMinutes(1))
+                    .call("b", RecoveryElection.REPORT, group.id(), Duration.ofMinutes(1))
                     .join()
-                    .merit()
+                    .logPosition()
                     .last();
             // A follower that grants a pre-vote puts off standing, so ask less often than it stands.
             eventually()

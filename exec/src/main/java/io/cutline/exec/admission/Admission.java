@@ -13,31 +13,31 @@ public final class Admission {
     /** A query is big once it holds more than this share of the node's memory for queries. */
     private static final int LIGHT_SHARE = 32;
 
-    final Pacer pacer;
-    private final Line ordinary;
-    private final Line big;
-    private final Line shares;
+    final ConcurrencyLimiter limiter;
+    private final AdmissionQueue ordinary;
+    private final AdmissionQueue big;
+    private final AdmissionQueue tasks;
     private final Memory node;
     private final long nodeBytes;
 
     public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes, int cores, Scheduler scheduler) {
-        pacer = new Pacer(cores, scheduler);
-        ordinary = new Line(maxRunning, maxQueued);
-        big = new Line(BIG_PLACES, maxQueued);
-        shares = new Line(BIG_PLACES, maxQueued);
+        limiter = new ConcurrencyLimiter(cores, scheduler);
+        ordinary = new AdmissionQueue(maxRunning, maxQueued);
+        big = new AdmissionQueue(BIG_PLACES, maxQueued);
+        tasks = new AdmissionQueue(BIG_PLACES, maxQueued);
         this.node = node;
         this.nodeBytes = nodeBytes;
     }
 
-    public Place forQuery() {
-        return new Place(this, ordinary, big);
+    public Permit forQuery() {
+        return new Permit(this, ordinary, big);
     }
 
     /**
      * For a share of a join that some node has divided. Its coordinator waits for it in a big place, so it must never need one.
      */
-    public Place forShare() {
-        return new Place(this, shares, shares);
+    public Permit forTask() {
+        return new Permit(this, tasks, tasks);
     }
 
     boolean isBig(Memory query) {
@@ -49,10 +49,10 @@ public final class Admission {
     }
 
     public int running() {
-        return ordinary.running() + big.running() + shares.running();
+        return ordinary.running() + big.running() + tasks.running();
     }
 
     public int queued() {
-        return ordinary.queued() + big.queued() + shares.queued();
+        return ordinary.queued() + big.queued() + tasks.queued();
     }
 }

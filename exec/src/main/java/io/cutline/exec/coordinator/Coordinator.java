@@ -2,7 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.Admission;
-import io.cutline.exec.exchange.Dispatcher;
+import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.micrometer.core.instrument.Counter;
@@ -16,11 +16,11 @@ import java.util.function.Supplier;
  * @param accounts gives each query its memory budget
  */
 record Coordinator(
-        JoinService.Host host,
-        JoinSettings settings,
-        Dispatcher dispatcher,
+        QueryEngine.Host host,
+        EngineSettings settings,
+        ExchangeManager exchanges,
         Worker worker,
-        Excerpts excerpts,
+        SampleCache samples,
         Admission admission,
         ExecutorService threads,
         Supplier<Memory> accounts,

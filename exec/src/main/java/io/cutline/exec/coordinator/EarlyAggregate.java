@@ -7,11 +7,11 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.aggregate.Accumulator;
+import io.cutline.exec.operator.BuildSide;
 import io.cutline.exec.operator.JoinTable;
-import io.cutline.exec.operator.Table;
+import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
 import io.cutline.plan.physical.Step.Aggregate.Phase;
-import io.cutline.plan.physical.Strategy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -41,14 +41,14 @@ public final class EarlyAggregate {
     }
 
     /** Steps that give the same rows as these: the same steps, unless aggregating early is possible and likely to pay. */
-    public static List<Step> rewrite(List<Step> steps, Strategy strategy, IntFunction<Table> tables) {
+    public static List<Step> rewrite(List<Step> steps, PhysicalPlan physicalPlan, IntFunction<BuildSide> tables) {
         for (int at = 0; at + 1 < steps.size(); at++) {
             int last = steps.get(at + 1) instanceof Step.Project && at + 2 < steps.size() ? at + 2 : at + 1;
             if (steps.get(at) instanceof Step.Probe probe && steps.get(last) instanceof Step.Aggregate aggregate) {
                 List<Expr> values =
                         steps.get(at + 1) instanceof Step.Project project ? project.columns() : refs(aggregate.types());
                 var early = new EarlyAggregate(
-                        probe, strategy.tables().get(probe.table()).types().size(), values, aggregate);
+                        probe, physicalPlan.tables().get(probe.table()).types().size(), values, aggregate);
                 if (early.isPossible() && early.pays(tables.apply(probe.table()))) {
                     return Stream.of(steps.subList(0, at), early.steps(), steps.subList(last + 1, steps.size()))
                             .flatMap(List::stream)
@@ -59,7 +59,7 @@ public final class EarlyAggregate {
         return steps;
     }
 
-    private boolean pays(Table table) {
+    private boolean pays(BuildSide table) {
         return probe.tracksTable() || !(table instanceof JoinTable held) || repeatsKeys(held);
     }
 

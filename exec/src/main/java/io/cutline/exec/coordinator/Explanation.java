@@ -5,12 +5,12 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.exec.Engine;
 import io.cutline.exec.task.Traffic;
-import io.cutline.plan.physical.Flow;
-import io.cutline.plan.physical.KeyCosts;
+import io.cutline.plan.physical.DynamicFilterCosts;
 import io.cutline.plan.physical.KeyFilter;
-import io.cutline.plan.physical.Shortlist;
-import io.cutline.plan.physical.Split;
-import io.cutline.plan.physical.Strategy;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.StageSplit;
+import io.cutline.plan.physical.TopNPushdown;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,85 +19,85 @@ import java.util.stream.IntStream;
 
 /** The lines of EXPLAIN: a stage for each table, in an order in which they can run, and then the answer. */
 final class Explanation {
-    private final Strategy strategy;
+    private final PhysicalPlan physicalPlan;
     private final Engine.Query query;
     private final Optional<List<ScanReport>> reports;
     private final List<List<String>> tableColumns = new ArrayList<>();
     private final List<String> lines = new ArrayList<>();
 
     /** @param reports of the scans that ran, for EXPLAIN ANALYZE */
-    Explanation(Strategy strategy, Engine.Query query, Optional<List<ScanReport>> reports) {
-        this.strategy = strategy;
+    Explanation(PhysicalPlan physicalPlan, Engine.Query query, Optional<List<ScanReport>> reports) {
+        this.physicalPlan = physicalPlan;
         this.query = query;
         this.reports = reports;
-        for (Strategy.Table table : strategy.tables()) {
-            if (table.equals(Strategy.Table.UNUSED)) {
+        for (PhysicalPlan.Table table : physicalPlan.tables()) {
+            if (table.equals(PhysicalPlan.Table.UNUSED)) {
                 tableColumns.add(List.of());
             } else {
                 lines.add("Stage " + (tableColumns.size() + 1) + ":");
-                tableColumns.add(flow(table.flow(), "  "));
+                tableColumns.add(pipeline(table.pipeline(), "  "));
             }
         }
         lines.add("Answer:");
-        flow(strategy.answer(), "  ");
+        pipeline(physicalPlan.answer(), "  ");
     }
 
     List<String> lines() {
         return lines;
     }
 
-    /** Gives the names of the flow's columns. */
-    private List<String> flow(Flow flow, String indent) {
-        Split split = new Split(List.of(), flow.steps());
-        List<String> columns = switch (flow.source()) {
-            case Flow.Scan scan -> {
+    /** Gives the names of the pipeline's columns. */
+    private List<String> pipeline(Pipeline pipeline, String indent) {
+        StageSplit split = new StageSplit(List.of(), pipeline.steps());
+        List<String> columns = switch (pipeline.source()) {
+            case Pipeline.Scan scan -> {
                 split = reportOf(scan)
                         .map(report -> report.split)
-                        .orElseGet(() -> Split.of(flow.steps(), _ -> true, _ -> false));
+                        .orElseGet(() -> StageSplit.of(pipeline.steps(), _ -> true, _ -> false));
                 yield scan(scan, split, indent);
             }
-            case Flow.Values values -> {
+            case Pipeline.Values values -> {
                 lines.add(indent + "Values (" + values.rows().rows() + " rows)");
                 yield IntStream.rangeClosed(1, values.rows().columns().size())
                         .mapToObj(i -> "column" + i)
                         .toList();
             }
-            case Flow.Replay replay -> {
+            case Pipeline.Replay replay -> {
                 lines.add(indent + "Rows of stage " + (replay.table() + 1));
                 yield tableColumns.get(replay.table());
             }
-            case Shortlist shortlist -> shortlist(shortlist, indent);
-            case Flow.Union union -> {
+            case TopNPushdown candidates -> candidates(candidates, indent);
+            case Pipeline.Union union -> {
                 lines.add(indent + "Union of:");
                 List<List<String>> inputs = new ArrayList<>();
-                union.inputs().forEach(input -> inputs.add(flow(input, indent + "    ")));
+                union.inputs().forEach(input -> inputs.add(pipeline(input, indent + "    ")));
                 yield inputs.getFirst();
             }
         };
-        StepText text = new StepText(strategy, tableColumns::get, columns);
+        StepText text = new StepText(physicalPlan, tableColumns::get, columns);
         split.onWorkers().forEach(step -> lines.add(indent + "  On workers: " + text.take(step)));
         split.onCoordinator().forEach(step -> lines.add(indent + "  On the coordinator: " + text.take(step)));
         return text.columns();
     }
 
-    private List<String> shortlist(Shortlist shortlist, String indent) {
-        List<String> tries = shortlist.tries().stream()
-                .map(next -> format("%,d rows%s", next.rows(), next.sifted() ? " that pass a filter" : ""))
+    private List<String> candidates(TopNPushdown candidates, String indent) {
+        List<String> tries = candidates.tries().stream()
+                .map(next -> format("%,d rows%s", next.rows(), next.bloomFiltered() ? " that pass a filter" : ""))
                 .toList();
         lines.add(format(
-                "%sShortlist: the best of stage %d, trying %s",
-                indent, shortlist.table() + 1, String.join(", then ", tries)));
-        for (Shortlist.Sketch sketch : shortlist.sketches()) {
+                "%sTop-N pushdown: the best of stage %d, trying %s",
+                indent, candidates.table() + 1, String.join(", then ", tries)));
+        for (TopNPushdown.Sketch sketch : candidates.sketches()) {
             lines.add(format("%s  Filter of about %,d keys:", indent, sketch.expectedKeys()));
-            flow(sketch.hashes(), indent + "    ");
+            pipeline(sketch.hashes(), indent + "    ");
         }
         lines.add(indent + "  Each try:");
-        flow(shortlist.joined(), indent + "    ");
+        pipeline(candidates.joined(), indent + "    ");
         lines.add(indent + "  If none gives enough rows:");
-        return flow(shortlist.whole(), indent + "    ");
+        return pipeline(candidates.whole(), indent + "    ");
     }
 
-    private List<String> scan(Flow.Scan scan, Split split, String indent) {
+    private List<String> scan(Pipeline.Scan scan, StageSplit split, String indent) {
         IndexSettings settings = query.indices().get(scan.index()).settings();
         List<String> names = scan.spec().columns().stream()
                 .map(column -> scan.index() + "." + column.name())
@@ -107,7 +107,7 @@ final class Explanation {
                         format(", about %,.0f of %,.0f documents pass the filter", guess.rows(), guess.documents()))
                 .orElse("");
         lines.add(format("%sScan %s (%d shards%s)", indent, scan.index(), settings.shards(), estimate));
-        if (scan.extent().orElse(null) instanceof Flow.Shards(int from, int to)) {
+        if (scan.extent().orElse(null) instanceof Pipeline.Shards(int from, int to)) {
             lines.add(format("%s  Only shards %d to %d", indent, from, to - 1));
         }
         if (!scan.spec().filter().equals(Expr.TRUE)) {
@@ -115,7 +115,7 @@ final class Explanation {
         }
         for (KeyFilter key : scan.keys()) {
             int source =
-                    strategy.tables().get(key.table()).keys().get(key.key()).column();
+                    physicalPlan.tables().get(key.table()).keys().get(key.key()).column();
             lines.add(format(
                     "%s  Keys: %s in %s of stage %d, %s",
                     indent,
@@ -130,18 +130,18 @@ final class Explanation {
             reportOf(scan)
                     .ifPresentOrElse(
                             report -> actual(report, indent),
-                            () -> lines.add(indent + "  Did not run, or only in shares"));
+                            () -> lines.add(indent + "  Did not run, or only in tasks"));
         }
         return scan.spec().output().stream().map(names::get).toList();
     }
 
     /** The choice itself waits until the keys are known, and a sample has shown how many rows they match. */
-    private String expectedTravel(Flow.Scan scan, Split split, KeyFilter key, int cap) {
-        double keys = strategy.tables().get(key.table()).expectedRows();
-        double rows = KeyCosts.rowsToBreakEven(scan, key, keys);
+    private String expectedTravel(Pipeline.Scan scan, StageSplit split, KeyFilter key, int cap) {
+        double keys = physicalPlan.tables().get(key.table()).expectedRows();
+        double rows = DynamicFilterCosts.rowsToBreakEven(scan, key, keys);
         String exact = format("in exact batches of at most %,d", cap);
         String filter = "in a filter, rechecked at the join";
-        String way = switch (query.keyTravel()) {
+        String way = switch (query.dynamicFilterMode()) {
             case EXACT -> exact;
             case FILTER -> filter;
             case AUTO -> {
@@ -197,7 +197,7 @@ final class Explanation {
 
     /** By identity, since a query may scan one index twice in the same way. */
     @SuppressWarnings("ReferenceEquality")
-    private Optional<ScanReport> reportOf(Flow.Scan scan) {
+    private Optional<ScanReport> reportOf(Pipeline.Scan scan) {
         return reports.orElse(List.of()).stream()
                 .filter(report -> report.scan == scan)
                 .findFirst();

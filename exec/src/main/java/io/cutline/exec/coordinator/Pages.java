@@ -1,8 +1,8 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.exchange.Dispatcher;
-import io.cutline.exec.exchange.FanOut;
+import io.cutline.exec.exchange.Exchange;
+import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -15,23 +15,23 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Pages implements AutoCloseable {
     private final Coordinator coordinator;
-    private final Control control;
-    private final FanOut fanOut;
+    private final QueryControl control;
+    private final Exchange exchange;
     /** The query's thread, while it is sending the first requests. */
     private volatile Thread starting = Thread.currentThread();
 
     private Runnable ownPart = () -> {};
 
     /** @param memory is charged for the pages that have arrived and are not yet taken */
-    Pages(Coordinator coordinator, Control control, Dispatcher.Job job, Memory memory) {
+    Pages(Coordinator coordinator, QueryControl control, ExchangeManager.Job job, Memory memory) {
         this.coordinator = coordinator;
         this.control = control;
-        fanOut = coordinator.dispatcher().open(job, this::askHere, memory);
+        exchange = coordinator.exchanges().open(job, this::askHere, memory);
     }
 
     /** Waits for the next {@code ScanReply.Rows}, or gives empty at the end. */
     Optional<Packed> next() {
-        CompletableFuture<Optional<Packed>> page = fanOut.next();
+        CompletableFuture<Optional<Packed>> page = exchange.next();
         starting = null;
         Runnable work = ownPart;
         ownPart = () -> {};
@@ -39,8 +39,8 @@ final class Pages implements AutoCloseable {
         return control.await(page);
     }
 
-    FanOut fanOut() {
-        return fanOut;
+    Exchange exchange() {
+        return exchange;
     }
 
     private CompletableFuture<ScanReply> askHere(ScanRequest request) {
@@ -55,8 +55,8 @@ final class Pages implements AutoCloseable {
 
     @Override
     public void close() {
-        fanOut.close();
-        coordinator.retries().increment((double) fanOut.traffic().retries());
-        coordinator.hedges().increment((double) fanOut.traffic().hedges());
+        exchange.close();
+        coordinator.retries().increment((double) exchange.traffic().retries());
+        coordinator.hedges().increment((double) exchange.traffic().hedges());
     }
 }

@@ -6,12 +6,12 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
-import io.cutline.exec.admission.Place;
-import io.cutline.exec.operator.Gathering;
+import io.cutline.exec.admission.Permit;
+import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
-import io.cutline.plan.physical.Cursor;
-import io.cutline.plan.physical.Strategy;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -26,22 +26,22 @@ import java.util.stream.Stream;
 final class QueryRun implements Execution {
     private final Coordinator coordinator;
     private final Engine.Query query;
-    private final Place place;
-    private final Function<Subqueries, Strategy> planner;
-    private final Control control = new Control();
-    private final Handoff handoff;
+    private final Permit place;
+    private final Function<Subqueries, PhysicalPlan> planner;
+    private final QueryControl control = new QueryControl();
+    private final OutputBuffer output;
     private volatile Attempt attempt;
     private boolean started;
     private boolean answering;
     /** Whether workers are to be sent no table, because an attempt was refused memory. */
-    private boolean frugal;
+    private boolean lowMemory;
 
-    QueryRun(Coordinator coordinator, Engine.Query query, Place place, Function<Subqueries, Strategy> planner) {
+    QueryRun(Coordinator coordinator, Engine.Query query, Permit place, Function<Subqueries, PhysicalPlan> planner) {
         this.coordinator = coordinator;
         this.query = query;
         this.place = place;
         this.planner = planner;
-        handoff = new Handoff(coordinator.accounts().get());
+        output = new OutputBuffer(coordinator.accounts().get());
         attempt = new Attempt(Stats.NONE);
     }
 
@@ -51,25 +51,25 @@ final class QueryRun implements Execution {
             started = true;
             queue();
         }
-        return handoff.take();
+        return output.take();
     }
 
     private void queue() {
         try {
             control.watch(place.queue()).whenCompleteAsync((_, _) -> run(), coordinator.threads());
         } catch (CutlineException e) {
-            handoff.fail(e);
+            output.fail(e);
         }
     }
 
     private void run() {
         try {
             attempt.run();
-            handoff.end();
-        } catch (Place.Crowded _) {
+            output.end();
+        } catch (Permit.Preempted _) {
             startOver();
         } catch (StackOverflowError _) {
-            handoff.fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
+            output.fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
         } catch (RuntimeException | Error e) {
             failOrStartOver(CutlineException.of(e));
         }
@@ -77,11 +77,11 @@ final class QueryRun implements Execution {
 
     private void failOrStartOver(CutlineException failure) {
         boolean refused = failure.code() == ErrorCode.OUT_OF_MEMORY || failure.code() == ErrorCode.OVERLOADED;
-        if (refused && !answering && !frugal) {
-            frugal = true;
+        if (refused && !answering && !lowMemory) {
+            lowMemory = true;
             startOver();
         } else {
-            handoff.fail(failure);
+            output.fail(failure);
         }
     }
 
@@ -94,17 +94,17 @@ final class QueryRun implements Execution {
 
     @Override
     public void cancel(CutlineException reason) {
-        handoff.fail(reason);
+        output.fail(reason);
         control.cancel(reason);
     }
 
-    /** Once it has given rows: see {@link Scans#windDown}. */
-    void windDown() {
-        attempt.scans.windDown();
+    /** Once it has given rows: see {@link Scans#drain}. */
+    void drain() {
+        attempt.scans.drain();
     }
 
     /** Once its rows have ended: see {@link Scans#unread}. */
-    List<Cursor> unread() {
+    List<ShardCursor> unread() {
         return attempt.scans.unread();
     }
 
@@ -127,8 +127,8 @@ final class QueryRun implements Execution {
         private final Memory memory = coordinator.accounts().get();
         private final Spill spill =
                 coordinator.spillFolder().forQuery(coordinator.settings().spill());
-        private final Scans scans = new Scans(coordinator, query, control, memory, frugal);
-        private final Shares shares = new Shares(coordinator, query, control, this::moveAmongBig);
+        private final Scans scans = new Scans(coordinator, query, control, memory, lowMemory);
+        private final JoinTasks tasks = new JoinTasks(coordinator, query, control, this::moveAmongBig);
         private final Stats earlier;
         private volatile Supplier<List<String>> analysis = List::of;
 
@@ -141,25 +141,26 @@ final class QueryRun implements Execution {
                     spill) {
                 control.checkpoint();
                 Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
-                Strategy strategy = planner.apply(subqueries);
+                PhysicalPlan physicalPlan = planner.apply(subqueries);
                 analysis = () -> Stream.of(
                                 subqueries.analysis(),
-                                new Explanation(strategy, query, Optional.of(scans.reports())).lines(),
-                                shares.analysis())
+                                new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
+                                tasks.analysis())
                         .flatMap(List::stream)
                         .toList();
-                run(strategy, this::answer);
+                run(physicalPlan, this::answer);
             } finally {
                 place.leave();
             }
         }
 
-        private void run(Strategy strategy, Sink out) {
-            new Flows(strategy, scans, shares, memory, spill, this::checkpoint).run(strategy.answer(), out);
+        private void run(PhysicalPlan physicalPlan, Sink out) {
+            new PipelineRunner(physicalPlan, scans, tasks, memory, spill, this::checkpoint)
+                    .run(physicalPlan.answer(), out);
         }
 
-        private Batch rowOf(Strategy subquery) {
-            Gathering rows = new Gathering(memory);
+        private Batch rowOf(PhysicalPlan subquery) {
+            RowCollector rows = new RowCollector(memory);
             run(subquery, rows);
             return rows.batches().getFirst();
         }
@@ -180,12 +181,12 @@ final class QueryRun implements Execution {
         private boolean answer(Batch rows) {
             answering = true;
             // A query that goes at its reader's pace gives up its place, or open cursors could stop all others.
-            handoff.put(rows, place::leave);
+            output.put(rows, place::leave);
             return true;
         }
 
         Stats stats() {
-            return earlier.plus(scans.stats(spill.writtenBytes())).plus(shares.stats());
+            return earlier.plus(scans.stats(spill.writtenBytes())).plus(tasks.stats());
         }
     }
 }

@@ -1,27 +1,27 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.exec.exchange.FanOut;
+import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.task.Traffic;
-import io.cutline.plan.physical.Flow;
-import io.cutline.plan.physical.Split;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.StageSplit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** What one scan of a query did. The query's thread writes it, and any thread may read it. */
 final class ScanReport {
-    final Flow.Scan scan;
-    final Split split;
+    final Pipeline.Scan scan;
+    final StageSplit split;
     final SentKeys keys;
-    private final FanOut fanOut;
+    private final Exchange exchange;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Flow.Scan scan, Split split, SentKeys keys, FanOut fanOut) {
+    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, Exchange exchange) {
         this.scan = scan;
         this.split = split;
         this.keys = keys;
-        this.fanOut = fanOut;
+        this.exchange = exchange;
     }
 
     void received(Batch batch) {
@@ -41,6 +41,6 @@ final class ScanReport {
     }
 
     Traffic traffic() {
-        return fanOut.traffic();
+        return exchange.traffic();
     }
 }

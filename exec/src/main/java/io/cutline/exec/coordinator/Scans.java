@@ -9,10 +9,10 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
-import io.cutline.exec.exchange.Dispatcher;
+import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.Gathering;
 import io.cutline.exec.operator.JoinTable;
+import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.operator.SpilledTable;
 import io.cutline.exec.task.Fragment;
@@ -22,14 +22,14 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.Binding;
-import io.cutline.plan.physical.Cursor;
 import io.cutline.plan.physical.Estimate;
-import io.cutline.plan.physical.Flow;
 import io.cutline.plan.physical.KeyFilter;
-import io.cutline.plan.physical.Planner;
-import io.cutline.plan.physical.Split;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.PhysicalPlanner;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.ShardCursor;
+import io.cutline.plan.physical.StageSplit;
 import io.cutline.plan.physical.Step;
-import io.cutline.plan.physical.Strategy;
 import io.cutline.shard.ScanSpec;
 import java.util.List;
 import java.util.Map;
@@ -45,14 +45,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One query's dealings with the shards: the counts that it plans by, and its scans. */
-final class Scans implements Planner.Counts {
+final class Scans implements PhysicalPlanner.Counts {
     /** Documents are spread by a hash of their id, so any few shards are a fair sample of an index. */
     private static final int SAMPLED_SHARDS = 2;
 
     private static final long MOST_BYTES_SENT = 1L << 30;
     /** Every worker holds what is sent, for all the coordinators at once, and cannot spill it. */
     private static final int SHARE_SENT = 6;
-    /** A filter of more keys than that allows gets no larger, and lets more strangers through. */
+    /** A filter of more keys than that allows gets no larger, and lets more false positives through. */
     private static final int MEMORY_PER_FILTERED_KEY = 64;
 
     /** A worker joins a whole batch before it sees that its page is full. */
@@ -60,33 +60,34 @@ final class Scans implements Planner.Counts {
 
     private final Coordinator coordinator;
     private final Engine.Query query;
-    private final Control control;
+    private final QueryControl control;
     private final Memory memory;
-    private final boolean frugal;
+    private final boolean lowMemory;
     private final long mostBytesSent;
     private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
-    private volatile boolean windingDown;
-    private volatile List<Cursor> unread = List.of();
+    private volatile boolean draining;
+    private volatile List<ShardCursor> unread = List.of();
 
-    /** @param frugal whether to send workers no table and no list of keys, but only filters, and have them make no text */
-    Scans(Coordinator coordinator, Engine.Query query, Control control, Memory memory, boolean frugal) {
+    /** @param lowMemory whether to send workers no table and no list of keys, but only filters, and have them make no text */
+    Scans(Coordinator coordinator, Engine.Query query, QueryControl control, Memory memory, boolean lowMemory) {
         this.coordinator = coordinator;
         this.query = query;
         this.control = control;
         this.memory = memory;
-        this.frugal = frugal;
+        this.lowMemory = lowMemory;
         mostBytesSent =
-                frugal ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
+                lowMemory ? 0 : Math.min(MOST_BYTES_SENT, coordinator.settings().queryMemoryBytes() / SHARE_SENT);
     }
 
     /** @param subresults as in {@link Binding} */
-    Strategy plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
-        boolean alwaysFilter = query.keyTravel() == Engine.KeyTravel.FILTER;
-        return Planner.plan(plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
+    PhysicalPlan plan(Plan plan, Function<Expr.Subresult, Expr> subresults) {
+        boolean alwaysFilter = query.dynamicFilterMode() == Engine.DynamicFilterMode.FILTER;
+        return PhysicalPlanner.plan(
+                plan, new Binding(query.params(), nowMicros, subresults, memory), this, alwaysFilter);
     }
 
-    /** Counts on this node's own copies, which takes no round trip. A node that has none uses its excerpts, or asks. */
+    /** Counts on this node's own replicas, which takes no round trip. A node that has none uses its samples, or asks. */
     @Override
     public Estimate estimate(String name, ScanSpec spec) {
         IndexInfo index = query.indices().get(name);
@@ -96,7 +97,7 @@ final class Scans implements Planner.Counts {
                 .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
         Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
         if (sample.shards() == 0) {
-            sample = coordinator.excerpts().sample(target, spec, new SampledShard(index));
+            sample = coordinator.samples().sample(target, spec, new SampledShard(index));
         }
         double scale = (double) index.settings().shards() / sample.shards();
         // Finding nothing in the sample shows only that there is little in the rest.
@@ -110,7 +111,7 @@ final class Scans implements Planner.Counts {
     public Vector someValues(String name, Column column, int most) {
         var spec = new ScanSpec(List.of(column), Expr.TRUE, List.of(), List.of(0));
         try (Memory held = memory.part()) {
-            Gathering rows = new Gathering(held);
+            RowCollector rows = new RowCollector(held);
             new SampledShard(query.indices().get(name))
                     .run(Fragment.Goal.ROWS, spec, List.of(new Step.Limit(0, most)), rows);
             return rows.drain(List.of(column.type())).column(0);
@@ -120,70 +121,76 @@ final class Scans implements Planner.Counts {
     /**
      * Runs a scan and the steps after it, each where it is cheapest, and finishes the sink.
      *
-     * @param sieves that its rows must pass, beside those of its keys
+     * @param bloomPredicates that its rows must pass, beside those of its keys
      */
-    void run(Flow.Scan scan, List<ScanSpec.Sieve> sieves, List<Step> steps, Context context, Sink out) {
+    void run(
+            Pipeline.Scan scan,
+            List<ScanSpec.BloomPredicate> bloomPredicates,
+            List<Step> steps,
+            Context context,
+            Sink out) {
         IndexInfo index = query.indices().get(scan.index());
         IntFunction<JoinTable> tables = table -> (JoinTable) context.tables().apply(table);
-        boolean resumable = scan.extent().orElse(null) instanceof Flow.Rest;
+        boolean resumable = scan.extent().orElse(null) instanceof Pipeline.Rest;
         long mostBytes = resumable ? 0 : mostBytesSent;
         IntPredicate sendable =
                 table -> context.tables().apply(table) instanceof JoinTable held && held.sizeInBytes() <= mostBytes;
         IntPredicate hasHotKey = table -> tables.apply(table).rowsOfEachKey().anyMatch(rows -> rows > MOST_MATCHES_SENT)
                 || tables.apply(table).hasWideValue();
-        var choice = new KeyChoice(
+        var choice = new DynamicFilterChoice(
                 scan,
                 context.tables(),
-                query.keyTravel(),
+                query.dynamicFilterMode(),
                 spec -> estimate(scan.index(), spec).rows());
         SentKeys keys = choice.choose(
                 split(steps, sendable, hasHotKey).joinedOnWorkers(),
                 index.settings().maxTermsCount(),
                 mostBytes);
         addSpilledKeys(scan, context, keys);
-        Split split = split(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
+        StageSplit split = split(steps, sendable.and(table -> !keys.unsent().contains(table)), hasHotKey);
         Sink sink = context.open(split.onCoordinator(), out);
         try (Memory held = memory.part()) {
             Fragment fragment = fragment(
                     index,
                     scan.spec()
-                            .withSieves(Stream.concat(sieves.stream(), keys.sieves().stream())
-                                    .toList()),
+                            .withBloomPredicates(
+                                    Stream.concat(bloomPredicates.stream(), keys.bloomPredicates().stream())
+                                            .toList()),
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);
             Pages pages = open(index, cursors(index, scan), fragment, held);
-            ScanReport report = new ScanReport(scan, split, keys, pages.fanOut());
+            ScanReport report = new ScanReport(scan, split, keys, pages.exchange());
             reports.add(report);
-            drain(pages, rows -> {
+            feedAll(pages, rows -> {
                 report.received(rows);
-                if (resumable && windingDown) {
-                    pages.fanOut().windDown();
+                if (resumable && draining) {
+                    pages.exchange().drain();
                 }
                 return context.emit(rows, sink);
             });
             report.ended();
-            unread = pages.fanOut().unread();
+            unread = pages.exchange().unread();
         }
         sink.finish();
     }
 
-    private Split split(List<Step> steps, IntPredicate sendable, IntPredicate hasHotKey) {
-        Split split = Split.of(steps, sendable, hasHotKey);
-        return frugal ? split.withTextMadeOnCoordinator(steps) : split;
+    private StageSplit split(List<Step> steps, IntPredicate sendable, IntPredicate hasHotKey) {
+        StageSplit split = StageSplit.of(steps, sendable, hasHotKey);
+        return lowMemory ? split.withTextMadeOnCoordinator(steps) : split;
     }
 
-    /** From any thread: makes a scan of a {@link Flow.Rest} end soon, with every row that it has read handed on. */
-    void windDown() {
-        windingDown = true;
+    /** From any thread: makes a scan of a {@link Pipeline.Rest} end soon, with every row that it has read handed on. */
+    void drain() {
+        draining = true;
     }
 
-    /** What the last scan left unread because it was wound down. */
-    List<Cursor> unread() {
+    /** What the last scan left unread because it was drained. */
+    List<ShardCursor> unread() {
         return unread;
     }
 
-    private void addSpilledKeys(Flow.Scan scan, Context context, SentKeys keys) {
+    private void addSpilledKeys(Pipeline.Scan scan, Context context, SentKeys keys) {
         for (KeyFilter key : scan.keys()) {
             if (context.tables().apply(key.table()) instanceof SpilledTable table) {
                 int count = (int) Math.min(Integer.MAX_VALUE, table.rows());
@@ -207,14 +214,15 @@ final class Scans implements Planner.Counts {
         return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
     }
 
-    private Pages open(IndexInfo index, List<Cursor> cursors, Fragment fragment, Memory held) {
+    private Pages open(IndexInfo index, List<ShardCursor> cursors, Fragment fragment, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
         held.add(packed.size());
-        var job = new Dispatcher.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
+        var job =
+                new ExchangeManager.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
         return new Pages(coordinator, control, job, held);
     }
 
-    private void drain(Pages pages, Sink sink) {
+    private void feedAll(Pages pages, Sink sink) {
         try (pages;
                 Memory decoded = memory.part()) {
             boolean wanted = true;
@@ -237,10 +245,10 @@ final class Scans implements Planner.Counts {
         return true;
     }
 
-    /** Each node has a shard of its own to ask, or one shard's copies would hear of every query in the cluster. */
-    private final class SampledShard implements Excerpts.Source {
+    /** Each node has a shard of its own to ask, or one shard's replicas would hear of every query in the cluster. */
+    private final class SampledShard implements SampleCache.Source {
         private final IndexInfo index;
-        private final List<Cursor> cursor;
+        private final List<ShardCursor> cursor;
 
         SampledShard(IndexInfo index) {
             this.index = index;
@@ -254,7 +262,7 @@ final class Scans implements Planner.Counts {
 
         @Override
         public Sample sample(ScanSpec spec) {
-            Gathering rows = new Gathering(memory);
+            RowCollector rows = new RowCollector(memory);
             run(Fragment.Goal.SAMPLE, spec, List.of(), rows);
             return rows.batches().stream().map(Sample::fromRow).reduce(Sample.NONE, Sample::plus);
         }
@@ -267,7 +275,7 @@ final class Scans implements Planner.Counts {
         void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, Sink rows) {
             var fragment = new Fragment(goal, new Fragment.Target(index), spec, List.of(), Map.of(), steps);
             try (Memory held = memory.part()) {
-                drain(open(index, cursor, fragment, held), rows);
+                feedAll(open(index, cursor, fragment, held), rows);
             }
         }
     }
@@ -276,17 +284,17 @@ final class Scans implements Planner.Counts {
         return IntStream.range(0, index.settings().shards());
     }
 
-    private List<Cursor> cursors(IndexInfo index, Flow.Scan scan) {
+    private List<ShardCursor> cursors(IndexInfo index, Pipeline.Scan scan) {
         return switch (scan.extent().orElse(null)) {
-            case Flow.Shards(int from, int to) -> cursors(index, IntStream.range(from, to));
-            case Flow.Rest rest -> rest.cursors();
+            case Pipeline.Shards(int from, int to) -> cursors(index, IntStream.range(from, to));
+            case Pipeline.Rest rest -> rest.cursors();
             case null -> cursors(index, allShards(index));
         };
     }
 
-    private List<Cursor> cursors(IndexInfo index, IntStream shards) {
+    private List<ShardCursor> cursors(IndexInfo index, IntStream shards) {
         long[] seqNos = query.cut().seqNos(index);
-        return shards.mapToObj(shard -> Cursor.start(shard, seqNos[shard])).toList();
+        return shards.mapToObj(shard -> ShardCursor.start(shard, seqNos[shard])).toList();
     }
 
     List<ScanReport> reports() {

@@ -21,9 +21,9 @@ record SentKeys(Map<KeyFilter, Integer> lists, Map<KeyFilter, Filter> filters, S
                 + filters.values().stream().mapToLong(Filter::keys).sum();
     }
 
-    List<ScanSpec.Sieve> sieves() {
+    List<ScanSpec.BloomPredicate> bloomPredicates() {
         return filters.entrySet().stream()
-                .map(entry -> new ScanSpec.Sieve(
+                .map(entry -> new ScanSpec.BloomPredicate(
                         entry.getKey().column(), entry.getValue().bits()))
                 .toList();
     }

@@ -4,8 +4,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.ExprPrinter;
 import io.cutline.core.expr.aggregate.Accumulator;
 import io.cutline.plan.physical.BuildKey;
+import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Step;
-import io.cutline.plan.physical.Strategy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,16 +14,16 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Puts the steps of one flow into words, following the names of the columns from each step to the next. */
+/** Puts the steps of one pipeline into words, following the names of the columns from each step to the next. */
 final class StepText {
     private static final int LONGEST_NAME = 60;
 
     private final IntFunction<List<String>> tableColumns;
-    private final Strategy strategy;
+    private final PhysicalPlan physicalPlan;
     private List<String> columns;
 
-    StepText(Strategy strategy, IntFunction<List<String>> tableColumns, List<String> columns) {
-        this.strategy = strategy;
+    StepText(PhysicalPlan physicalPlan, IntFunction<List<String>> tableColumns, List<String> columns) {
+        this.physicalPlan = physicalPlan;
         this.tableColumns = tableColumns;
         this.columns = columns;
     }
@@ -62,7 +62,7 @@ final class StepText {
 
     private String join(Step.Probe probe) {
         List<String> theirs = tableColumns.apply(probe.table());
-        List<BuildKey> keys = strategy.tables().get(probe.table()).keys();
+        List<BuildKey> keys = physicalPlan.tables().get(probe.table()).keys();
         List<String> conditions = new ArrayList<>();
         for (int i = 0; i < keys.size(); i++) {
             String equals = keys.get(i).nullsMatch() ? " is not distinct from " : " = ";
@@ -77,7 +77,7 @@ final class StepText {
             conditions.add(ExprPrinter.print(probe.residual(), both::get));
         }
         columns = probe.pairs() ? both : left;
-        return "%s join, driven by stage %d (the %s side), on %s"
+        return "%s join, built from stage %d (the %s side), on %s"
                 .formatted(
                         lower(probe.kind()),
                         probe.table() + 1,

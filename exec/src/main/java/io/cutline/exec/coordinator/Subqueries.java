@@ -6,7 +6,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.exec.Engine;
 import io.cutline.plan.logical.Plan;
-import io.cutline.plan.physical.Strategy;
+import io.cutline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +22,11 @@ import java.util.function.Function;
 final class Subqueries {
     private final Engine.Query query;
     private final Scans scans;
-    private final Function<Strategy, Batch> runner;
+    private final Function<PhysicalPlan, Batch> runner;
     private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
-    private final Map<Integer, Strategy> strategies = new ConcurrentSkipListMap<>();
+    private final Map<Integer, PhysicalPlan> strategies = new ConcurrentSkipListMap<>();
 
-    Subqueries(Engine.Query query, Scans scans, Function<Strategy, Batch> runner) {
+    Subqueries(Engine.Query query, Scans scans, Function<PhysicalPlan, Batch> runner) {
         this.query = query;
         this.scans = scans;
         this.runner = runner;
@@ -37,14 +37,14 @@ final class Subqueries {
         List<String> lines = new ArrayList<>();
         List<Plan> plans = plansOf(query);
         for (int number = 0; number < plans.size(); number++) {
-            Strategy strategy = scans.plan(plans.get(number), unknown -> unknown);
-            addLines(lines, number, new Explanation(strategy, query, Optional.empty()));
+            PhysicalPlan physicalPlan = scans.plan(plans.get(number), unknown -> unknown);
+            addLines(lines, number, new Explanation(physicalPlan, query, Optional.empty()));
         }
         return lines;
     }
 
-    /** The strategy for the query itself. */
-    Strategy plan() {
+    /** The physical plan for the query itself. */
+    PhysicalPlan plan() {
         return scans.plan(query.plan(), this::value);
     }
 
@@ -56,10 +56,10 @@ final class Subqueries {
     }
 
     private Function<Expr.Subresult, Expr> run(int number) {
-        Strategy strategy = scans.plan(plansOf(query).get(number), this::value);
-        strategies.put(number, strategy);
+        PhysicalPlan physicalPlan = scans.plan(plansOf(query).get(number), this::value);
+        strategies.put(number, physicalPlan);
         try {
-            Batch row = runner.apply(strategy);
+            Batch row = runner.apply(physicalPlan);
             return wanted ->
                     new Expr.Literal(wanted.type(), row.column(wanted.column()).get(0));
         } catch (CutlineException e) {
@@ -73,8 +73,8 @@ final class Subqueries {
 
     List<String> analysis() {
         List<String> lines = new ArrayList<>();
-        strategies.forEach((number, strategy) ->
-                addLines(lines, number, new Explanation(strategy, query, Optional.of(scans.reports()))));
+        strategies.forEach((number, physicalPlan) ->
+                addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
         return lines;
     }
 

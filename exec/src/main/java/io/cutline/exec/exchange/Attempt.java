@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /** One request to one node. It is open for as long as its parts' cursors are those that it was sent with. */
 final class Attempt {
     final String node;
-    final List<Part> parts;
+    final List<Split> parts;
     final ScanRequest request;
     final long sentNanos;
     final CompletableFuture<ScanReply> reply;
@@ -17,7 +17,7 @@ final class Attempt {
     private boolean open = true;
     private long silentNanos;
 
-    Attempt(String node, List<Part> parts, ScanRequest request, long sentNanos, CompletableFuture<ScanReply> reply) {
+    Attempt(String node, List<Split> parts, ScanRequest request, long sentNanos, CompletableFuture<ScanReply> reply) {
         this.node = node;
         this.parts = parts;
         this.request = request;
@@ -48,7 +48,7 @@ final class Attempt {
     }
 
     /** The parts that no later request covers. */
-    List<Part> unhedged() {
+    List<Split> unhedged() {
         return parts.stream().filter(part -> part.attempts.getLast() == this).toList();
     }
 

@@ -14,7 +14,7 @@ import java.util.TreeMap;
  * neighbours share none.
  *
  * @param places of each group in that order
- * @param nodes how many hold a copy
+ * @param nodes how many hold a replica
  */
 record Chain(List<GroupInfo> groups, List<Integer> places, int nodes) {
     static Chain of(List<GroupInfo> groups) {

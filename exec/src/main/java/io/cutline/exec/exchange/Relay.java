@@ -6,7 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.cutline.exec.task.Kept;
+import io.cutline.exec.task.FragmentCache;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 public final class Relay {
     /**
-     * @param shape as in {@link Dispatcher.Job}
+     * @param shape as in {@link ExchangeManager.Job}
      * @param merge likewise. It comes apart from the fragment, which a relay need not decode
      */
     public record Request(ScanRequest scan, String index, UUID uuid, int shape, List<Step> merge) {}
@@ -38,43 +38,43 @@ public final class Relay {
 
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(1);
 
-    private record Held(Packed fragment, Keepers keepers, Memory memory) implements Kept.Held {
+    private record Held(Packed fragment, FragmentHolders fragmentHolders, Memory memory) implements FragmentCache.Held {
         @Override
         public void drop() {
             memory.close();
-            keepers.release();
+            fragmentHolders.release();
         }
     }
 
-    private final Dispatcher dispatcher;
-    private final Dispatcher.LocalWorker local;
+    private final ExchangeManager exchanges;
+    private final ExchangeManager.LocalWorker local;
     private final Executor merging;
     private final long pageBytes;
-    private final Kept<Held> kept;
+    private final FragmentCache<Held> kept;
 
     /** @param accounts gives each scan its memory budget */
     public Relay(
-            Dispatcher dispatcher,
-            Dispatcher.LocalWorker local,
+            ExchangeManager exchanges,
+            ExchangeManager.LocalWorker local,
             Executor merging,
             Supplier<Memory> accounts,
             long pageBytes) {
-        this.dispatcher = dispatcher;
+        this.exchanges = exchanges;
         this.local = local;
         this.merging = merging;
         this.pageBytes = pageBytes;
-        kept = new Kept<>(request -> hold(request, accounts.get()), dispatcher.scheduler::nanoTime);
+        kept = new FragmentCache<>(request -> hold(request, accounts.get()), exchanges.scheduler::nanoTime);
     }
 
     public void serve() {
-        Transport transport = dispatcher.transport;
+        Transport transport = exchanges.transport;
         transport.serve(SCAN, (_, request) -> start(request));
         transport.serve(BULK_SCAN, (_, request) -> start(request));
         transport.serve(RELEASE, (_, scan) -> {
             kept.release(scan);
             return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
         });
-        dispatcher.scheduler.repeat(SWEEP_PAUSE, kept::dropUnused);
+        exchanges.scheduler.repeat(SWEEP_PAUSE, kept::dropUnused);
     }
 
     public int fragmentsHeld() {
@@ -84,12 +84,12 @@ public final class Relay {
     private Held hold(ScanRequest request, Memory memory) {
         Packed fragment = request.fragment().orElseThrow();
         memory.add(fragment.size());
-        return new Held(fragment, new Keepers(dispatcher.transport, request.scan()), memory);
+        return new Held(fragment, new FragmentHolders(exchanges.transport, request.scan()), memory);
     }
 
     private CompletableFuture<ScanReply> start(Request request) {
         try {
-            IndexInfo index = dispatcher
+            IndexInfo index = exchanges
                     .current(request.index, request.uuid)
                     .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("the relay does not know index ", request.index));
             return kept.enter(request.scan)
@@ -100,19 +100,20 @@ public final class Relay {
         }
     }
 
-    private CompletableFuture<ScanReply> answer(Request request, IndexInfo index, Kept<Held>.Entry entry) {
+    private CompletableFuture<ScanReply> answer(Request request, IndexInfo index, FragmentCache<Held>.Entry entry) {
         Held held = entry.held();
         ScanRequest scan = request.scan;
-        var job = new Dispatcher.Job(scan.scan(), index, scan.cursors(), held.fragment, request.shape, request.merge);
+        var job = new ExchangeManager.Job(
+                scan.scan(), index, scan.cursors(), held.fragment, request.shape, request.merge);
         Memory memory = held.memory.part();
-        var requests = new Requests(dispatcher, job, local, held.keepers, Optional.of(scan));
-        FanOut fanOut = new FanOut(dispatcher, job, requests, memory);
-        var page = new RelayedPage(fanOut, dispatcher.scheduler, memory, pageBytes / scan.pageShare());
+        var requests = new Requests(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
+        Exchange exchange = new Exchange(exchanges, job, requests, memory);
+        var page = new RelayedPage(exchange, exchanges.scheduler, memory, pageBytes / scan.pageShare());
         CompletableFuture<ScanReply> reply = page.make(request.merge, merging);
         reply.whenComplete((answer, _) -> {
-            boolean moreToCome = answer != null && (!fanOut.unread().isEmpty() || held.fragment.isLarge());
-            // Closing adds the requests that it abandons to the keepers, which leaving may release.
-            fanOut.closeThen(() -> {
+            boolean moreToCome = answer != null && (!exchange.unread().isEmpty() || held.fragment.isLarge());
+            // Closing adds the requests that it abandons to the holders, which leaving may release.
+            exchange.closeThen(() -> {
                 memory.close();
                 entry.leave(moreToCome);
             });

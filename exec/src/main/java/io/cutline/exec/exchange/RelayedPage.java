@@ -7,7 +7,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.operator.Gathering;
+import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
@@ -25,7 +25,7 @@ final class RelayedPage {
     /** Twice a worker's page, since ending waits for every page that is on its way. */
     private static final long LONGEST_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final FanOut fanOut;
+    private final Exchange exchange;
     private final Scheduler clock;
     private final Memory memory;
     private final long pageBytes;
@@ -34,8 +34,8 @@ final class RelayedPage {
     private final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
     private long bytes;
 
-    RelayedPage(FanOut fanOut, Scheduler clock, Memory memory, long pageBytes) {
-        this.fanOut = fanOut;
+    RelayedPage(Exchange exchange, Scheduler clock, Memory memory, long pageBytes) {
+        this.exchange = exchange;
         this.clock = clock;
         this.memory = memory;
         this.pageBytes = pageBytes;
@@ -45,13 +45,13 @@ final class RelayedPage {
     CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
-            merging.execute(() -> orFail(() -> reply.complete(fanOut.asRelayed(merged(merge), tookNanos))));
+            merging.execute(() -> orFail(() -> reply.complete(exchange.asRelayed(merged(merge), tookNanos))));
         });
         return reply;
     }
 
     private void gather(Runnable then) {
-        fanOut.next()
+        exchange.next()
                 .whenComplete((page, failure) -> orFail(() -> {
                     if (failure != null) {
                         throw CutlineException.of(failure);
@@ -69,12 +69,12 @@ final class RelayedPage {
         pages.add(page);
         bytes += page.size();
         if (bytes > pageBytes || clock.nanoTime() - startNanos > LONGEST_NANOS) {
-            fanOut.windDown();
+            exchange.drain();
         }
     }
 
     private Packed merged(List<Step> merge) {
-        Gathering rows = new Gathering(memory);
+        RowCollector rows = new RowCollector(memory);
         Sink sink = new Context(memory, this::checkpoint, _ -> null, Optional.empty()).open(merge, rows);
         boolean wanted = true;
         while (wanted && !pages.isEmpty()) {

@@ -4,7 +4,7 @@ import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,10 +15,10 @@ import java.util.concurrent.CompletableFuture;
 final class Requests {
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
 
-    private final Dispatcher dispatcher;
-    private final Dispatcher.Job job;
-    private final Dispatcher.LocalWorker local;
-    private final Keepers keepers;
+    private final ExchangeManager exchanges;
+    private final ExchangeManager.Job job;
+    private final ExchangeManager.LocalWorker local;
+    private final FragmentHolders fragmentHolders;
     /** What this node was asked, if it is a relay. */
     private final Optional<ScanRequest> above;
 
@@ -26,15 +26,15 @@ final class Requests {
     private volatile boolean ordered;
 
     Requests(
-            Dispatcher dispatcher,
-            Dispatcher.Job job,
-            Dispatcher.LocalWorker local,
-            Keepers keepers,
+            ExchangeManager exchanges,
+            ExchangeManager.Job job,
+            ExchangeManager.LocalWorker local,
+            FragmentHolders fragmentHolders,
             Optional<ScanRequest> above) {
         this.local = local;
-        this.dispatcher = dispatcher;
+        this.exchanges = exchanges;
         this.job = job;
-        this.keepers = keepers;
+        this.fragmentHolders = fragmentHolders;
         this.above = above;
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
         ordered = above.filter(ScanRequest::ordered).isPresent()
@@ -50,18 +50,18 @@ final class Requests {
     }
 
     /** @param allParts how many the scan has left */
-    Attempt send(String node, List<Part> parts, int allParts) {
-        List<Cursor> cursors = new ArrayList<>();
+    Attempt send(String node, List<Split> parts, int allParts) {
+        List<ShardCursor> cursors = new ArrayList<>();
         parts.forEach(part -> cursors.addAll(part.cursors()));
-        var keeper = new Keepers.Keeper(node, parts.getFirst().isRange());
-        Optional<Packed> fragment = keepers.has(keeper) ? Optional.empty() : Optional.of(job.fragment());
+        var holder = new FragmentHolders.Holder(node, parts.getFirst().isRange());
+        Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
         var request = new ScanRequest(job.id(), fragment, cursors, ordered, timeout.toMillis(), pageShare(allParts));
-        long nowNanos = dispatcher.scheduler.nanoTime();
-        Attempt attempt = new Attempt(node, parts, request, nowNanos, call(keeper, request));
-        dispatcher.peers.get(node).requestOpened();
+        long nowNanos = exchanges.scheduler.nanoTime();
+        Attempt attempt = new Attempt(node, parts, request, nowNanos, call(holder, request));
+        exchanges.peers.get(node).requestOpened();
         // A worker keeps a large fragment to the end, so that more parts can follow it there without a second copy.
         if (job.fragment().isLarge()) {
-            keepers.add(keeper);
+            fragmentHolders.add(holder);
         }
         return attempt;
     }
@@ -73,26 +73,26 @@ final class Requests {
                 .orElse(1);
     }
 
-    private CompletableFuture<ScanReply> call(Keepers.Keeper to, ScanRequest request) {
+    private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, ScanRequest request) {
         boolean bulk = ordered || job.fragment().isLarge();
         if (to.relay()) {
             var relayed =
                     new Relay.Request(request, job.index().name(), job.index().uuid(), job.shape(), job.merge());
-            return dispatcher.transport.call(to.node(), bulk ? Relay.BULK_SCAN : Relay.SCAN, relayed, timeout);
+            return exchanges.transport.call(to.node(), bulk ? Relay.BULK_SCAN : Relay.SCAN, relayed, timeout);
         }
-        return to.node().equals(dispatcher.transport.self())
+        return to.node().equals(exchanges.transport.self())
                 ? local.scan(request)
-                : dispatcher.transport.call(
+                : exchanges.transport.call(
                         to.node(), bulk ? WorkerCalls.BULK_SCAN : WorkerCalls.SCAN, request, timeout);
     }
 
     void close(Attempt attempt) {
         attempt.close();
-        dispatcher.peers.get(attempt.node).requestClosed();
+        exchanges.peers.get(attempt.node).requestClosed();
     }
 
     void abandon(Attempt attempt) {
-        keepers.addPossible(keeper(attempt));
+        fragmentHolders.addPossible(holder(attempt));
         close(attempt);
     }
 
@@ -102,12 +102,12 @@ final class Requests {
             ordered = true;
         }
         if (!page.remaining().isEmpty()) {
-            keepers.add(keeper(attempt));
+            fragmentHolders.add(holder(attempt));
         }
     }
 
     void forgotten(Attempt attempt) {
-        keepers.remove(keeper(attempt));
+        fragmentHolders.remove(holder(attempt));
     }
 
     /** No timeout suits every scan, so one that runs out on a live node is taken to have been too short. */
@@ -118,11 +118,11 @@ final class Requests {
     /** A relay may be asked for another page, so its workers keep the fragment for as long as it does. */
     void end() {
         if (!areRelayed()) {
-            keepers.release();
+            fragmentHolders.release();
         }
     }
 
-    private static Keepers.Keeper keeper(Attempt attempt) {
-        return new Keepers.Keeper(attempt.node, attempt.isToRelay());
+    private static FragmentHolders.Holder holder(Attempt attempt) {
+        return new FragmentHolders.Holder(attempt.node, attempt.isToRelay());
     }
 }

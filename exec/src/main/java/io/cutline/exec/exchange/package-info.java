@@ -1,5 +1,5 @@
 /**
- * Gets each shard's part of a scan from exactly one of its copies: change the copy, never the cut.
+ * Gets each shard's part of a scan from exactly one of its replicas: change the copy, never the cut.
  *
  * <p>In a large cluster a {@link io.cutline.exec.exchange.Relay} stands for a range of shards, and does the same for them.
  *

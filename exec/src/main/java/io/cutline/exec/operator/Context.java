@@ -4,8 +4,8 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
-import io.cutline.exec.spill.Run;
 import io.cutline.exec.spill.Spill;
+import io.cutline.exec.spill.SpillRun;
 import io.cutline.plan.physical.Step;
 import java.util.List;
 import java.util.Optional;
@@ -15,10 +15,10 @@ import java.util.function.IntFunction;
  * What operators need of the thread that runs them.
  *
  * @param checkpoint run every few thousand rows. It throws if the work is cancelled, and lets other queries take a turn
- * @param tables the driving sides of joins, by number
+ * @param tables the build sides of joins, by number
  * @param spill absent on a worker, which sends a page when it holds too much
  */
-public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tables, Optional<Spill> spill) {
+public record Context(Memory memory, Runnable checkpoint, IntFunction<BuildSide> tables, Optional<Spill> spill) {
     /** The same, with a {@link Memory#part} of this one's memory. */
     public Context part() {
         return new Context(memory.part(), checkpoint, tables, spill);
@@ -48,19 +48,20 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
         Sink sink = last;
         for (Step step : steps.reversed()) {
             sink = switch (step) {
-                case Step.Filter filter -> new Filtering(filter, this, sink);
-                case Step.Project project -> new Projecting(project, this, sink);
-                case Step.Hash _ -> new Hashing(sink);
+                case Step.Filter filter -> new FilterOperator(filter, this, sink);
+                case Step.Project project -> new ProjectOperator(project, this, sink);
+                case Step.Hash _ -> new HashOperator(sink);
                 case Step.Probe probe ->
                     switch (tables.apply(probe.table())) {
-                        case JoinTable table -> new Joining(probe, table, this, sink);
-                        case SpilledTable table -> new SpilledJoining(probe, table, this, sink);
+                        case JoinTable table -> new HashJoinOperator(probe, table, this, sink);
+                        case SpilledTable table -> new SpilledJoinOperator(probe, table, this, sink);
                     };
-                case Step.Aggregate aggregate -> new Aggregating(aggregate, this, sink);
-                case Step.Sort sort when sort.keys().isEmpty() -> new Limiting(new Step.Limit(0, sort.keep()), sink);
-                case Step.Sort sort -> new Sorting(sort, this, sink);
-                case Step.Limit limit -> new Limiting(limit, sink);
-                case Step.GroupLimit limit -> new GroupLimiting(limit, sink);
+                case Step.Aggregate aggregate -> new AggregationOperator(aggregate, this, sink);
+                case Step.Sort sort
+                when sort.keys().isEmpty() -> new LimitOperator(new Step.Limit(0, sort.keep()), sink);
+                case Step.Sort sort -> new SortOperator(sort, this, sink);
+                case Step.Limit limit -> new LimitOperator(limit, sink);
+                case Step.GroupLimit limit -> new GroupLimitOperator(limit, sink);
             };
         }
         return sink;
@@ -78,7 +79,7 @@ public record Context(Memory memory, Runnable checkpoint, IntFunction<Table> tab
         return true;
     }
 
-    boolean emit(Run run, Sink sink) {
+    boolean emit(SpillRun run, Sink sink) {
         try (Reservation block = new Reservation(memory)) {
             block.cover(2 * run.largestBlockBytes());
             for (int i = 0; i < run.blocks(); i++) {

@@ -14,12 +14,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * The rows of a join's driving side, chained by key. Thread-safe.
+ * The rows of a join's build side, chained by key. Thread-safe.
  *
  * <p>The chains travel with the rows, so a worker has the distinct keys without hashing, and in the same order as
- * every other node. That order is what gives a key batch the same meaning on each copy of a shard.
+ * every other node. That order is what gives a key batch the same meaning on each replica of a shard.
  */
-public final class JoinTable implements Table {
+public final class JoinTable implements BuildSide {
     public static final Codec<JoinTable> CODEC = new Codec<>() {
         private final Codec<Chains> chains = Codec.of(Chains.class);
 

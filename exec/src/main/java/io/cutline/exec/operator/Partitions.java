@@ -2,9 +2,9 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.spill.Run;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.spill.SpillFile;
+import io.cutline.exec.spill.SpillRun;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Partitions implements AutoCloseable {
     private final List<Batch> waiting = new ArrayList<>();
     private final Spill spill;
     private final SpillFile file;
-    private final List<Run> runs;
+    private final List<SpillRun> runs;
 
     /** @param level how often these rows have been divided by these keys before */
     Partitions(List<Integer> keys, int level, Context context) {
@@ -45,7 +45,7 @@ final class Partitions implements AutoCloseable {
     }
 
     /** With every row added so far. */
-    List<Run> runs() {
+    List<SpillRun> runs() {
         write();
         return runs;
     }

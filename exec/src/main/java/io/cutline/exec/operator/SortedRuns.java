@@ -5,9 +5,9 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.RowOrder;
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.spill.Run;
 import io.cutline.exec.spill.Spill;
 import io.cutline.exec.spill.SpillFile;
+import io.cutline.exec.spill.SpillRun;
 import io.cutline.plan.physical.Step;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -25,7 +25,7 @@ final class SortedRuns implements AutoCloseable {
     private final RowOrder order;
     private final long blockBytes;
     private final SpillFile file;
-    private final Deque<Run> runs = new ArrayDeque<>();
+    private final Deque<SpillRun> runs = new ArrayDeque<>();
 
     SortedRuns(Step.Sort step, Context context) {
         this.step = step;
@@ -38,7 +38,7 @@ final class SortedRuns implements AutoCloseable {
 
     /** Takes the rows of one more run, which must come in order. */
     Sink newRun() {
-        Run run = file.newRun();
+        SpillRun run = file.newRun();
         runs.add(run);
         return rows -> {
             run.add(rows);
@@ -48,7 +48,7 @@ final class SortedRuns implements AutoCloseable {
 
     /** Hands on the rows that the sort keeps, in order. */
     void mergeInto(Sink sink) {
-        long widest = runs.stream().mapToLong(Run::largestBlockBytes).max().orElse(0);
+        long widest = runs.stream().mapToLong(SpillRun::largestBlockBytes).max().orElse(0);
         int atOnce = Math.clamp(MOST_MERGED_BYTES / Math.max(1, widest), 2, MOST_MERGED);
         while (runs.size() > atOnce) {
             merge(atOnce, newRun());
@@ -106,12 +106,12 @@ final class SortedRuns implements AutoCloseable {
 
     /** A place in a run. It starts before the first row. */
     private static final class Head {
-        private final Run run;
+        private final SpillRun run;
         private int nextBlock;
         private Batch rows = new Batch(0, List.of());
         private int row = -1;
 
-        Head(Run run) {
+        Head(SpillRun run) {
             this.run = run;
         }
 

@@ -2,7 +2,7 @@ package io.cutline.exec.operator;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
-import io.cutline.exec.spill.Run;
+import io.cutline.exec.spill.SpillRun;
 import io.cutline.plan.physical.BuildKey;
 import io.cutline.shard.BloomFilter;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** A table that is on disk, in {@link Partitions} by its keys. */
-public record SpilledTable(List<Type> types, List<BuildKey> keys, List<Run> partitions) implements Table {
+public record SpilledTable(List<Type> types, List<BuildKey> keys, List<SpillRun> partitions) implements BuildSide {
     public long rows() {
-        return partitions.stream().mapToLong(Run::rows).sum();
+        return partitions.stream().mapToLong(SpillRun::rows).sum();
     }
 
     /** The values of one key column. Empty if a NULL in it can match, which a filter cannot say. */
@@ -35,7 +35,7 @@ public record SpilledTable(List<Type> types, List<BuildKey> keys, List<Run> part
 
     @Override
     public void replay(Context context, Sink sink) {
-        for (Run partition : partitions) {
+        for (SpillRun partition : partitions) {
             if (!context.emit(partition, sink)) {
                 return;
             }

@@ -25,8 +25,8 @@ public final class SpillFile implements AutoCloseable {
         this.channel = channel;
     }
 
-    public Run newRun() {
-        return new Run(this, spill);
+    public SpillRun newRun() {
+        return new SpillRun(this, spill);
     }
 
     Block append(Batch rows) {

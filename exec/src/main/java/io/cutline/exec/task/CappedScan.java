@@ -61,10 +61,11 @@ record CappedScan(Fragment.Target target, ScanSpec scan, Optional<ScanSpec.Terms
             (stays ? checked : pushed).add(conjunct);
         }
         checked.sort(Comparator.comparing(Exprs::canFail));
-        List<ScanSpec.Sieve> sieves = Stream.concat(
-                        whole.sieves().stream(), lists.stream().map(CappedScan::sieveOf))
+        List<ScanSpec.BloomPredicate> bloomPredicates = Stream.concat(
+                        whole.bloomPredicates().stream(), lists.stream().map(CappedScan::bloomPredicateOf))
                 .toList();
-        var scan = new ScanSpec(whole.columns(), Exprs.and(pushed), List.of(), sieves, whole.output(), whole.since());
+        var scan = new ScanSpec(
+                whole.columns(), Exprs.and(pushed), List.of(), bloomPredicates, whole.output(), whole.since());
         return new CappedScan(target, scan, batched, Exprs.and(checked));
     }
 
@@ -88,10 +89,10 @@ record CappedScan(Fragment.Target target, ScanSpec scan, Optional<ScanSpec.Terms
         return Optional.of(new Listed(conjunct, new ScanSpec.Terms(column.index(), values)));
     }
 
-    private static ScanSpec.Sieve sieveOf(Listed list) {
+    private static ScanSpec.BloomPredicate bloomPredicateOf(Listed list) {
         BloomFilter filter = new BloomFilter(list.terms.values().size());
         filter.addAll(list.terms.values());
-        return new ScanSpec.Sieve(list.terms.column(), filter);
+        return new ScanSpec.BloomPredicate(list.terms.column(), filter);
     }
 
     /** @param terms none of them longer than the cap */

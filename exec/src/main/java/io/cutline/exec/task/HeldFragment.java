@@ -4,7 +4,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.shard.ShardStore;
 
 /** A fragment that has reached a worker. The first request to need it decodes it. */
-final class HeldFragment implements Kept.Held {
+final class HeldFragment implements FragmentCache.Held {
     private final Packed packed;
     private final Memory memory;
     private final ShardStore store;

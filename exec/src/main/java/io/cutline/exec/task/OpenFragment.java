@@ -11,8 +11,8 @@ import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.value.Values;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.JoinByPositionOperator;
 import io.cutline.exec.operator.JoinTable;
-import io.cutline.exec.operator.JoiningByPlace;
 import io.cutline.exec.operator.Sink;
 import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Step;
@@ -95,7 +95,7 @@ final class OpenFragment {
                 int cap = fragment.target().maxTerms();
                 int firstPlace = list.values().size() > cap ? batch * cap : 0;
                 Sink rest = context.open(steps.subList(1, steps.size()), out);
-                return new JoiningByPlace((Step.Probe) steps.getFirst(), firstPlace, context, rest);
+                return new JoinByPositionOperator((Step.Probe) steps.getFirst(), firstPlace, context, rest);
             }
         }
         return context.open(steps, out);
@@ -128,7 +128,7 @@ final class OpenFragment {
     boolean readsBestFirst() {
         ScanSpec scan = fragment.scan();
         return terms.isEmpty()
-                && (!scan.sieves().isEmpty() || scan.filter().equals(Expr.TRUE))
+                && (!scan.bloomPredicates().isEmpty() || scan.filter().equals(Expr.TRUE))
                 && firstSortKey
                         .filter(key -> scan.columns().get(key.column()).type() != Type.TEXT)
                         .isPresent();
@@ -139,7 +139,7 @@ final class OpenFragment {
     }
 
     boolean hasManyKeys() {
-        return batchCount() > 1 || !(fragment.scan().sieves().isEmpty() || readsBestFirst());
+        return batchCount() > 1 || !(fragment.scan().bloomPredicates().isEmpty() || readsBestFirst());
     }
 
     /** Whether it aggregates rows that no list picks out, which is likely to take long enough for several threads. */

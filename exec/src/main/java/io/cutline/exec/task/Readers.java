@@ -1,7 +1,7 @@
 package io.cutline.exec.task;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import java.time.Duration;
@@ -15,12 +15,12 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The readers of one request, and the shards for which this node has none. Once open, they can be shared. */
 final class Readers implements AutoCloseable {
-    private static final int WAITS_FOR_LAGGING_COPY = 4;
+    private static final int WAITS_FOR_LAGGING_REPLICA = 4;
     private static final Duration WAIT = Duration.ofMillis(1);
 
     /** A shard that is open, and how far its scan has come. */
-    record Position(Cursor cursor, ShardReader reader, long documents) {
-        Position at(Cursor moved) {
+    record Position(ShardCursor cursor, ShardReader reader, long documents) {
+        Position at(ShardCursor moved) {
             return new Position(moved, reader, documents);
         }
     }
@@ -29,7 +29,7 @@ final class Readers implements AutoCloseable {
     private record Witness(int number, Shard shard) {}
 
     private final List<Position> opened = new ArrayList<>();
-    private final List<Cursor> unopened = new ArrayList<>();
+    private final List<ShardCursor> unopened = new ArrayList<>();
     private final List<ScanReply.Refusal> refusals = new ArrayList<>();
     private final Map<Integer, Witness> witnesses = new HashMap<>();
     private final AtomicInteger users = new AtomicInteger(1);
@@ -37,14 +37,14 @@ final class Readers implements AutoCloseable {
 
     private Readers() {}
 
-    static Readers open(LocalShards shards, Fragment.Target target, List<Cursor> cursors) {
+    static Readers open(LocalShards shards, Fragment.Target target, List<ShardCursor> cursors) {
         Readers readers = new Readers();
         try {
-            for (Cursor cursor : cursors) {
+            for (ShardCursor cursor : cursors) {
                 shards.shard(target.index(), target.epoch(), cursor.shard())
                         .ifPresentOrElse(
                                 shard -> readers.open(shard, cursor),
-                                () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_COPY));
+                                () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_REPLICA));
             }
             return readers;
         } catch (RuntimeException | Error e) {
@@ -53,7 +53,7 @@ final class Readers implements AutoCloseable {
         }
     }
 
-    /** Whether the copies that these were opened on are still here, and trusted. A group's shards come and go together. */
+    /** Whether the replicas that these were opened on are still here, and trusted. A group's shards come and go together. */
     boolean areStillServed(LocalShards shards, Fragment.Target target) {
         return witnesses.values().stream()
                 .allMatch(witness -> shards.shard(target.index(), target.epoch(), witness.number())
@@ -65,9 +65,9 @@ final class Readers implements AutoCloseable {
         return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
     }
 
-    private void open(Shard shard, Cursor cursor) {
+    private void open(Shard shard, ShardCursor cursor) {
         // A follower is usually behind by less than it would take to ask another node.
-        while (waits < WAITS_FOR_LAGGING_COPY && shard.maxSeqNo() < cursor.cutSeqNo()) {
+        while (waits < WAITS_FOR_LAGGING_REPLICA && shard.maxSeqNo() < cursor.cutSeqNo()) {
             waits++;
             LockSupport.parkNanos(WAIT.toNanos());
         }
@@ -81,7 +81,7 @@ final class Readers implements AutoCloseable {
         }
     }
 
-    private void refuse(Cursor cursor, ScanReply.Reason reason) {
+    private void refuse(ShardCursor cursor, ScanReply.Reason reason) {
         unopened.add(cursor);
         refusals.add(new ScanReply.Refusal(cursor.shard(), reason));
     }
@@ -90,7 +90,7 @@ final class Readers implements AutoCloseable {
         return opened;
     }
 
-    List<Cursor> unopened() {
+    List<ShardCursor> unopened() {
         return unopened;
     }
 

@@ -2,7 +2,7 @@ package io.cutline.exec.task;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.wire.Tag;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 
 /** A worker's answer. An error in the query, such as a division by zero, fails the call instead. */
@@ -16,7 +16,7 @@ public sealed interface ScanReply {
      * @param overflowed whether the result is too large to read out of order
      */
     @Tag(0)
-    record Page(Packed rows, List<Cursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
+    record Page(Packed rows, List<ShardCursor> remaining, List<Refusal> refusals, boolean overflowed, Work work)
             implements ScanReply {}
 
     /** The request left out a fragment that the worker no longer has. */
@@ -26,7 +26,7 @@ public sealed interface ScanReply {
     /**
      * A relay's answer.
      *
-     * @param givenUp whether it could get no copy to serve some of what remains
+     * @param givenUp whether it could get no replica to serve some of what remains
      */
     @Tag(2)
     record Relayed(Page page, boolean givenUp, Traffic below) implements ScanReply {}
@@ -44,6 +44,6 @@ public sealed interface ScanReply {
         @Tag(1)
         EXPIRED,
         @Tag(2)
-        NO_TRUSTED_COPY
+        NO_TRUSTED_REPLICA
     }
 }

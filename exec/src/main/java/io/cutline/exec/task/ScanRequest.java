@@ -1,6 +1,6 @@
 package io.cutline.exec.task;
 
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -17,7 +17,7 @@ import java.util.UUID;
 public record ScanRequest(
         UUID scan,
         Optional<Packed> fragment,
-        List<Cursor> cursors,
+        List<ShardCursor> cursors,
         boolean ordered,
         long timeoutMillis,
         int pageShare) {}

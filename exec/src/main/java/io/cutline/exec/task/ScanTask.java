@@ -6,7 +6,7 @@ import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class ScanTask {
     private final long startNanos;
     private final boolean heavy;
 
-    private final Deque<Slice> waiting = new ArrayDeque<>();
+    private final Deque<ShardBatch> waiting = new ArrayDeque<>();
     private final List<Batch> rows = new ArrayList<>();
     private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
     private long workingSinceNanos;
@@ -75,7 +75,7 @@ final class ScanTask {
             if (failure != null) {
                 throw CutlineException.of(failure);
             }
-            List<Cursor> remaining = new ArrayList<>(readers.unopened());
+            List<ShardCursor> remaining = new ArrayList<>(readers.unopened());
             waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
             var page = new ScanReply.Rows(rows);
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
@@ -86,21 +86,23 @@ final class ScanTask {
         }
     }
 
-    private List<Slice> slices(List<Readers.Position> shards) {
+    private List<ShardBatch> slices(List<Readers.Position> shards) {
         if (heavy && fragment.goesRowByRow()) {
             // The shares of a join arrive together. In one order they would all wait for whichever builds a column
             // first.
-            List<Slice> slices = Slice.of(shards, SMALL_SLICES_PER_CORE * cores.count());
+            List<ShardBatch> slices = ShardBatch.of(shards, SMALL_SLICES_PER_CORE * cores.count());
             Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
             return slices;
         }
         if (heavy || fragment.aggregatesMany()) {
-            return Slice.of(shards, cores.count());
+            return ShardBatch.of(shards, cores.count());
         }
         if (!fragment.fragment().keys().isEmpty()) {
-            return Slice.of(shards, 1, fragment.mostDocumentsByKey());
+            return ShardBatch.of(shards, 1, fragment.mostDocumentsByKey());
         }
-        return fragment.readsBestFirst() && !shards.isEmpty() ? List.of(new Slice(shards)) : Slice.of(shards, 1);
+        return fragment.readsBestFirst() && !shards.isEmpty()
+                ? List.of(new ShardBatch(shards))
+                : ShardBatch.of(shards, 1);
     }
 
     private void work(boolean helper) {
@@ -108,14 +110,14 @@ final class ScanTask {
             if (!helper && !heavy) {
                 workingSinceNanos = System.nanoTime();
             }
-            for (Slice slice = take(); slice != null; slice = take()) {
+            for (ShardBatch slice = take(); slice != null; slice = take()) {
                 Context context = new Context(
                         memory.part(),
                         () -> checkpoint(turn),
                         fragment.fragment().tables()::get,
                         Optional.empty());
                 checkpoint(turn);
-                Slice.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
+                ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
                 add(outcome, context.memory().used());
                 if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
                     callHelpers();
@@ -148,7 +150,7 @@ final class ScanTask {
     }
 
     /** The next slice, or null once it is time to reply. */
-    private synchronized Slice take() {
+    private synchronized ShardBatch take() {
         boolean enough = overflowed || rowBytes > pageBytes || System.nanoTime() - workingSinceNanos > PAGE_NANOS;
         if (begun && enough) {
             return null;
@@ -157,12 +159,12 @@ final class ScanTask {
         return waiting.poll();
     }
 
-    private synchronized void add(Slice.Outcome outcome, long bytes) {
+    private synchronized void add(ShardBatch.Outcome outcome, long bytes) {
         rows.addAll(outcome.rows());
         rowBytes += bytes;
         docsVisited += outcome.docsVisited();
         overflowed |= outcome.overflowed();
-        waiting.addAll(Slice.of(outcome.rest(), 1));
+        waiting.addAll(ShardBatch.of(outcome.rest(), 1));
     }
 
     private synchronized void fail(Throwable cause) {

@@ -1,7 +1,7 @@
 package io.cutline.exec.task;
 
 import io.cutline.cluster.data.LocalShards;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SharedReaders {
     private static final int MOST_KEPT = 256;
 
-    private record Request(Fragment.Target target, List<Cursor> cursors) {}
+    private record Request(Fragment.Target target, List<ShardCursor> cursors) {}
 
     private final LocalShards shards;
     private final Map<Request, Readers> kept = new ConcurrentHashMap<>();
@@ -24,7 +24,7 @@ final class SharedReaders {
     }
 
     /** The caller must close them. */
-    Readers open(Fragment.Target target, List<Cursor> cursors) {
+    Readers open(Fragment.Target target, List<ShardCursor> cursors) {
         Request request = new Request(target, cursors);
         Readers known = kept.get(request);
         if (known != null && known.areStillServed(shards, target) && known.tryShare()) {

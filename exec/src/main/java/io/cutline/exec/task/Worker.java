@@ -7,7 +7,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
 import java.time.Duration;
@@ -26,7 +26,7 @@ public final class Worker implements AutoCloseable {
 
     private final SharedReaders sharedReaders;
     private final ShardStore store;
-    private final Kept<HeldFragment> fragments;
+    private final FragmentCache<HeldFragment> fragments;
     private final Cores cores;
     private final long pageBytes;
     private final AtomicInteger running = new AtomicInteger();
@@ -43,7 +43,7 @@ public final class Worker implements AutoCloseable {
         this.store = store;
         this.cores = new Cores(cores);
         this.pageBytes = pageBytes;
-        fragments = new Kept<>(
+        fragments = new FragmentCache<>(
                 request -> new HeldFragment(request.fragment().orElseThrow(), accounts.get(), store),
                 scheduler::nanoTime);
         scheduler.repeat(SWEEP_PAUSE, fragments::dropUnused);
@@ -61,11 +61,11 @@ public final class Worker implements AutoCloseable {
     }
 
     /** Samples a scan on the caller's thread, from those of these shards that are here. */
-    public Sample sample(Fragment.Target target, ScanSpec scan, List<Cursor> cursors) {
+    public Sample sample(Fragment.Target target, ScanSpec scan, List<ShardCursor> cursors) {
         try (Readers readers = sharedReaders.open(target, cursors)) {
             return readers.opened().isEmpty()
                     ? Sample.NONE
-                    : new Slice(readers.opened())
+                    : new ShardBatch(readers.opened())
                             .sample(CappedScan.of(target, scan, false).scanner(store, List.of()));
         }
     }
@@ -112,7 +112,10 @@ public final class Worker implements AutoCloseable {
     }
 
     private ScanReply.Page page(
-            ScanRequest request, boolean staysHere, Kept<HeldFragment>.Entry entry, BooleanSupplier abandoned) {
+            ScanRequest request,
+            boolean staysHere,
+            FragmentCache<HeldFragment>.Entry entry,
+            BooleanSupplier abandoned) {
         Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
         try {

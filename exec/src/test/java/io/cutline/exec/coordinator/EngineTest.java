@@ -46,7 +46,7 @@ class EngineTest {
 
     private TestCluster cluster;
 
-    private void start(JoinSettings settings) throws IOException {
+    private void start(EngineSettings settings) throws IOException {
         cluster = new TestCluster(folder, settings);
         cluster.create("orders", MAPPING, 3, 65);
         cluster.create("suppliers", MAPPING, 2, 65);
@@ -60,8 +60,8 @@ class EngineTest {
                 .toList();
     }
 
-    private static JoinSettings settings(long queryBytes, long nodeBytes, int running, long pageBytes) {
-        return new JoinSettings(queryBytes, nodeBytes, running, 0, 2, pageBytes);
+    private static EngineSettings settings(long queryBytes, long nodeBytes, int running, long pageBytes) {
+        return new EngineSettings(queryBytes, nodeBytes, running, 0, 2, pageBytes);
     }
 
     /** Far too many rows to finish. */
@@ -99,7 +99,7 @@ class EngineTest {
     }
 
     @Test
-    void aNodeWithNoCopyEstimatesCommonValuesWithoutAskingAndFollowsTheWrites() throws IOException {
+    void aNodeWithNoReplicaEstimatesCommonValuesWithoutAskingAndFollowsTheWrites() throws IOException {
         start(TestCluster.SETTINGS);
         AtomicInteger requests = new AtomicInteger();
         cluster.network.watchRequests((_, request) -> requests.addAndGet(request instanceof ScanRequest ? 1 : 0));
@@ -152,7 +152,7 @@ class EngineTest {
     }
 
     @Test
-    void aStreamResumesOnAnotherCopyWithNoRowRepeatedOrLost() throws IOException {
+    void aStreamResumesOnAnotherReplicaWithNoRowRepeatedOrLost() throws IOException {
         start(settings(1 << 26, 1 << 27, 8, 1));
         AtomicBoolean killed = new AtomicBoolean();
         Set<String> midShard = ConcurrentHashMap.newKeySet();
@@ -178,7 +178,7 @@ class EngineTest {
     }
 
     @Test
-    void aShardWithNoCopyFailsTheQueryAndIsNamed() throws IOException {
+    void aShardWithNoReplicaFailsTheQueryAndIsNamed() throws IOException {
         start(TestCluster.SETTINGS);
         cluster.network.kill("n1");
         cluster.network.kill("n2");

@@ -12,7 +12,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.value.Values;
-import io.cutline.exec.Engine.KeyTravel;
+import io.cutline.exec.Engine.DynamicFilterMode;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.exchange.Relay;
@@ -77,7 +77,7 @@ class KeyExplosionTest {
         start(cap, TestCluster.settings(pageBytes), keys, facts);
     }
 
-    private void start(int cap, JoinSettings settings, List<List<Object>> keys, List<List<Object>> facts)
+    private void start(int cap, EngineSettings settings, List<List<Object>> keys, List<List<Object>> facts)
             throws IOException {
         cluster = new TestCluster(folder, settings);
         cluster.create("keys", MAPPING, 2, cap);
@@ -136,14 +136,15 @@ class KeyExplosionTest {
                 Plan factsFirst = join(kind, scan("facts", Integer.MAX_VALUE), scan("keys", count), type);
                 for (Plan plan : List.of(keysFirst, factsFirst, total(keysFirst), total(factsFirst))) {
                     List<List<Object>> expected = reference.run(plan);
-                    assertRows(plan, KeyTravel.EXACT, expected);
-                    assertRows(plan, KeyTravel.FILTER, expected);
+                    assertRows(plan, DynamicFilterMode.EXACT, expected);
+                    assertRows(plan, DynamicFilterMode.FILTER, expected);
                 }
             }
             Plan inner = join(Kind.INNER, scan("keys", count), scan("facts", Integer.MAX_VALUE), type);
-            assertThat(run(inner, KeyTravel.EXACT).analysis())
+            assertThat(run(inner, DynamicFilterMode.EXACT).analysis())
                     .contains("keys=%d in exact batches=%d".formatted(count, Math.ceilDiv(count, SMALL_CAP)));
-            assertThat(run(inner, KeyTravel.FILTER).analysis()).contains("keys=%d in a filter".formatted(count));
+            assertThat(run(inner, DynamicFilterMode.FILTER).analysis())
+                    .contains("keys=%d in a filter".formatted(count));
         }
     }
 
@@ -167,7 +168,7 @@ class KeyExplosionTest {
                     .filter(number -> number < count)
                     .asLongStream()
                     .sum();
-            for (KeyTravel travel : KeyTravel.values()) {
+            for (DynamicFilterMode travel : DynamicFilterMode.values()) {
                 KeyType type = count % 2 == 0 ? KeyType.STRING : KeyType.LONG;
                 Plan keys = scan("keys", count);
                 Plan facts = scan("facts", Integer.MAX_VALUE);
@@ -199,11 +200,11 @@ class KeyExplosionTest {
         Plan fewRows = total(join(Kind.INNER, scan("keys", many), facts, KeyType.STRING));
         Plan manyRows = join(Kind.INNER, scan("keys", many + 10), facts, KeyType.STRING);
 
-        assertThat(run(fewKeys, KeyTravel.AUTO).analysis()).contains("keys=100 in exact batches=1");
-        assertThat(run(fewRows, KeyTravel.AUTO).analysis()).contains("keys=12,000 in a filter");
-        assertThat(run(total(manyRows), KeyTravel.AUTO).analysis()).contains("keys=12,010 in exact batches=1");
+        assertThat(run(fewKeys, DynamicFilterMode.AUTO).analysis()).contains("keys=100 in exact batches=1");
+        assertThat(run(fewRows, DynamicFilterMode.AUTO).analysis()).contains("keys=12,000 in a filter");
+        assertThat(run(total(manyRows), DynamicFilterMode.AUTO).analysis()).contains("keys=12,010 in exact batches=1");
         // These rows come back whichever way the keys go.
-        assertThat(run(manyRows, KeyTravel.AUTO).analysis()).contains("keys=12,010 in a filter");
+        assertThat(run(manyRows, DynamicFilterMode.AUTO).analysis()).contains("keys=12,010 in a filter");
         assertThat(String.join("\n", cluster.engine("n0").explain(cluster.query(fewRows, cluster.cut()))))
                 .containsPattern("if over [\\d,]+ rows match, and otherwise in a filter");
     }
@@ -220,7 +221,7 @@ class KeyExplosionTest {
             }
         });
         Plan plan = join(Kind.INNER, scan("keys", 1000), scan("facts", Integer.MAX_VALUE), KeyType.STRING);
-        Outcome outcome = run(plan, KeyTravel.EXACT);
+        Outcome outcome = run(plan, DynamicFilterMode.EXACT);
 
         assertThat(outcome.rows()).hasSize(1000);
         // A worker that loses a race with a hedge drops the keys, and may be sent them again.
@@ -248,11 +249,11 @@ class KeyExplosionTest {
             }
         });
         Plan plan = join(Kind.INNER, scan("keys", 1000), scan("facts", Integer.MAX_VALUE), KeyType.STRING);
-        Outcome outcome = run(plan, KeyTravel.EXACT);
+        Outcome outcome = run(plan, DynamicFilterMode.EXACT);
 
         assertThat(outcome.rows()).hasSize(1000);
         assertThat(requests).hasSizeGreaterThan(50);
-        // To the two copies of one group, to two relays, and from each of those to the two other nodes.
+        // To the two replicas of one group, to two relays, and from each of those to the two other nodes.
         // A relay that loses a race with a hedge drops the keys, and so do its two workers.
         int edges = 2 + 2 + 2 * 2;
         assertThat(requests.stream()
@@ -262,7 +263,7 @@ class KeyExplosionTest {
     }
 
     @Test
-    void strangersThatPassTheFilterChangeNoAnswer() throws IOException {
+    void falsePositivesThatPassTheFilterChangeNoAnswer() throws IOException {
         int count = 3 * SMALL_CAP;
         BloomFilter filter = new BloomFilter(count);
         filter.addAll(Vector.of(Type.BIGINT, LongStream.range(0, count).boxed().toList()));
@@ -285,11 +286,13 @@ class KeyExplosionTest {
             for (Kind kind : Kind.values()) {
                 Plan keysFirst = join(kind, scan("keys", count), scan("facts", Integer.MAX_VALUE), type);
                 Plan factsFirst = join(kind, scan("facts", Integer.MAX_VALUE), scan("keys", count), type);
-                assertRows(factsFirst, KeyTravel.FILTER, reference.run(factsFirst));
-                assertRows(total(keysFirst), KeyTravel.EXACT, reference.run(total(keysFirst)));
-                Outcome outcome = assertRows(keysFirst, KeyTravel.FILTER, reference.run(keysFirst));
+                assertRows(factsFirst, DynamicFilterMode.FILTER, reference.run(factsFirst));
+                assertRows(total(keysFirst), DynamicFilterMode.EXACT, reference.run(total(keysFirst)));
+                Outcome outcome = assertRows(keysFirst, DynamicFilterMode.FILTER, reference.run(keysFirst));
                 if (kind == Kind.INNER || kind == Kind.LEFT) {
-                    assertThat(outcome.analysis()).as("every stranger passed").contains("rows returned=" + (count + 5));
+                    assertThat(outcome.analysis())
+                            .as("every false positive passed")
+                            .contains("rows returned=" + (count + 5));
                 }
             }
         }
@@ -322,13 +325,13 @@ class KeyExplosionTest {
 
     private record Outcome(List<List<Object>> rows, Execution.Stats stats, String analysis) {}
 
-    private Outcome run(Plan plan, KeyTravel travel) {
+    private Outcome run(Plan plan, DynamicFilterMode travel) {
         try (Execution execution = cluster.engine("n0").start(cluster.query(plan, cluster.cut(), travel))) {
             return new Outcome(TestCluster.rows(execution), execution.stats(), String.join("\n", execution.analysis()));
         }
     }
 
-    private Outcome assertRows(Plan plan, KeyTravel travel, List<List<Object>> expected) {
+    private Outcome assertRows(Plan plan, DynamicFilterMode travel, List<List<Object>> expected) {
         Outcome outcome = run(plan, travel);
         assertThat(sorted(outcome.rows())).as(outcome.analysis()).isEqualTo(sorted(expected));
         return outcome;

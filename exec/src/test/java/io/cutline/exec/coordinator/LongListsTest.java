@@ -11,7 +11,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
-import io.cutline.exec.Engine.KeyTravel;
+import io.cutline.exec.Engine.DynamicFilterMode;
 import io.cutline.exec.Execution;
 import io.cutline.plan.logical.Plan;
 import java.io.IOException;
@@ -79,16 +79,16 @@ class LongListsTest {
         start(cap, pageBytes);
         for (Expr filter : filters()) {
             Plan facts = scan("facts", filter);
-            assertExact(facts, KeyTravel.AUTO);
-            assertExact(count(new Plan.Scan("facts", COLUMNS, filter, List.of())), KeyTravel.AUTO);
-            assertExact(top(facts), KeyTravel.AUTO);
+            assertExact(facts, DynamicFilterMode.AUTO);
+            assertExact(count(new Plan.Scan("facts", COLUMNS, filter, List.of())), DynamicFilterMode.AUTO);
+            assertExact(top(facts), DynamicFilterMode.AUTO);
             // The keys of the one fit the cap, and those of the other need batches of their own.
             for (long below : List.of(cap + 1L, 60L)) {
                 Plan keys = scan("keys", Exprs.compare(Op.LT, NUMBER, new Expr.Literal(Type.INTEGER, below)));
                 var on = List.of(new Plan.Join.Key(1, 1, false));
                 Plan join = new Plan.Join(Plan.Join.Kind.INNER, keys, facts, on, Expr.TRUE);
-                assertExact(count(join), KeyTravel.EXACT);
-                assertExact(join, KeyTravel.FILTER);
+                assertExact(count(join), DynamicFilterMode.EXACT);
+                assertExact(join, DynamicFilterMode.FILTER);
             }
         }
     }
@@ -129,9 +129,9 @@ class LongListsTest {
     @Test
     void aListInBatchesOrInAFilterVisitsLittleButItsMatches() throws IOException {
         start(3, 1 << 20);
-        for (int strangers : List.of(0, 100_000)) {
-            Plan plan = count(
-                    scan("facts", in(NUMBER, LongStream.range(-strangers, 30).boxed())));
+        for (int falsePositives : List.of(0, 100_000)) {
+            Plan plan = count(scan(
+                    "facts", in(NUMBER, LongStream.range(-falsePositives, 30).boxed())));
             try (Execution execution = cluster.start("n3", plan)) {
                 assertThat(TestCluster.rows(execution)).containsExactly(List.of(30L));
                 assertThat(execution.stats().docsVisited().get("facts")).isBetween(30L, ROWS / 4L);
@@ -153,7 +153,7 @@ class LongListsTest {
     }
 
     /** On a node that samples its own shards, and on one that has to ask. */
-    private void assertExact(Plan plan, KeyTravel travel) {
+    private void assertExact(Plan plan, DynamicFilterMode travel) {
         List<String> expected = sorted(reference.run(plan));
         for (String node : List.of("n0", "n3")) {
             try (Execution execution = cluster.engine(node).start(cluster.query(plan, cluster.cut(), travel))) {

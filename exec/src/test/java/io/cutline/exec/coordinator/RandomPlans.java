@@ -98,7 +98,7 @@ public record RandomPlans(RandomGenerator random, List<String> indices) {
                 : new Plan.Sort(joined, totalOrder(joined), count(3), count(12));
     }
 
-    /** The shape that can be answered from a shortlist. */
+    /** The shape that can be answered by top-N pushdown. */
     public Plan firstOfJoins(int joins) {
         Plan joined = random.nextBoolean() ? joins(joins) : project(joins(joins));
         return new Plan.Sort(

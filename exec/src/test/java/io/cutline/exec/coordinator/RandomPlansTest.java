@@ -54,28 +54,28 @@ public class RandomPlansTest {
         "1, 20000, 5, 100000000, 20, 3"
     })
     void everyPlanGivesTheRowsOfTheReference(
-            int cap, long pageBytes, int lostPercent, long spillAbove, long shareRows, int fanOut) throws IOException {
+            int cap, long pageBytes, int lostPercent, long spillAbove, long taskRows, int fanOut) throws IOException {
         long seed = SEED + cap + pageBytes;
         RandomPlans random = new RandomPlans(new SplittableRandom(seed), List.copyOf(SIZES.keySet()));
         try (TestCluster cluster = new TestCluster(
                 folder,
                 TestCluster.settings(pageBytes)
                         .with(new Spill.Limits(spillAbove, 1 << 30, 0))
-                        .withShareRows(shareRows)
+                        .withTaskRows(taskRows)
                         .with(fanOut == 0 ? Branching.FLAT : new Branching(1, fanOut)))) {
             Reference reference = load(cluster, random, cap, fanOut == 0 ? 1 : 5);
             Cut cut = cluster.cut();
             for (var size : SIZES.entrySet()) {
-                // Every copy is now ahead of the cut, and has to rewind.
+                // Every replica is now ahead of the cut, and has to rewind.
                 cluster.load(size.getKey(), random.rows(size.getValue() / 2));
             }
             Random faults = new Random(seed);
             cluster.network.loseReplies((_, _) -> faults.nextInt(100) < lostPercent);
             for (int i = 0; i < PLANS; i++) {
-                Plan plan = shareRows < 1000 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i % 4);
+                Plan plan = taskRows < 1000 ? random.aroundShrunkJoins(1 + i % 3) : random.whole(1 + i % 4);
                 Engine engine = cluster.engine(random.any(TestCluster.NODES));
-                var keyTravel = random.any(List.of(Engine.KeyTravel.values()));
-                check(engine, cluster.query(plan, cut, keyTravel), reference, "-Dseed=" + SEED + ", plan " + i);
+                var dynamicFilterMode = random.any(List.of(Engine.DynamicFilterMode.values()));
+                check(engine, cluster.query(plan, cut, dynamicFilterMode), reference, "-Dseed=" + SEED + ", plan " + i);
             }
             cluster.awaitIdle();
         }
@@ -100,15 +100,16 @@ public class RandomPlansTest {
         }
     }
 
-    /** Indices this small seldom repay a shortlist, unless keys must travel as filters. */
+    /** Indices this small seldom repay a top-N pushdown, unless keys must travel as filters. */
     @Test
-    void theFirstRowsOfJoinsAreTheSameFromShortlists() throws IOException {
+    void theFirstRowsOfJoinsAreTheSameWithTopNPushdown() throws IOException {
         RandomPlans random = new RandomPlans(new SplittableRandom(SEED), List.copyOf(SIZES.keySet()));
         try (TestCluster cluster = new TestCluster(folder, TestCluster.SETTINGS)) {
             Reference reference = load(cluster, random, 65);
             for (int i = 0; i < 4 * PLANS; i++) {
-                var keyTravel = i % 4 == 0 ? Engine.KeyTravel.AUTO : Engine.KeyTravel.FILTER;
-                Engine.Query query = cluster.query(random.firstOfJoins(1 + i % 3 / 2), cluster.cut(), keyTravel);
+                var dynamicFilterMode = i % 4 == 0 ? Engine.DynamicFilterMode.AUTO : Engine.DynamicFilterMode.FILTER;
+                Engine.Query query =
+                        cluster.query(random.firstOfJoins(1 + i % 3 / 2), cluster.cut(), dynamicFilterMode);
                 check(
                         cluster.engine(random.any(TestCluster.NODES)),
                         query,

@@ -41,14 +41,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** Four engines over real shards, two copies of each. The last node holds none, so it must ask for its counts. */
+/** Four engines over real shards, two replicas of each. The last node holds none, so it must ask for its counts. */
 public class TestCluster implements AutoCloseable {
     public static final List<String> NODES = List.of("n0", "n1", "n2", "n3");
-    public static final JoinSettings SETTINGS = settings(8 << 20);
+    public static final EngineSettings SETTINGS = settings(8 << 20);
 
     private record Place(String node, UUID index, int shard) {}
 
-    private record Node(LuceneShardStore store, JoinService engine, JoinService.Host host, MeterRegistry meters) {}
+    private record Node(LuceneShardStore store, QueryEngine engine, QueryEngine.Host host, MeterRegistry meters) {}
 
     public final TestNetwork network = new TestNetwork();
     private final Path folder;
@@ -59,7 +59,7 @@ public class TestCluster implements AutoCloseable {
     private final Map<String, NodeInfo> members = new ConcurrentHashMap<>();
     private long logIndex;
 
-    public TestCluster(Path folder, JoinSettings settings) {
+    public TestCluster(Path folder, EngineSettings settings) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
@@ -76,8 +76,8 @@ public class TestCluster implements AutoCloseable {
             LuceneShardStore store = new LuceneShardStore(System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
-            var host = new JoinService.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
-            JoinService engine = new JoinService(host, settings, meters);
+            var host = new QueryEngine.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
+            QueryEngine engine = new QueryEngine(host, settings, meters);
             nodes.put(name, new Node(store, engine, host, meters));
         }
     }
@@ -86,8 +86,8 @@ public class TestCluster implements AutoCloseable {
         return folder.resolve(node + "-spill");
     }
 
-    public static JoinSettings settings(long pageBytes) {
-        return new JoinSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes);
+    public static EngineSettings settings(long pageBytes) {
+        return new EngineSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes);
     }
 
     /** Makes an index with two shards in each of its groups. */
@@ -104,9 +104,9 @@ public class TestCluster implements AutoCloseable {
             for (String node : index.groupOf(shard).members()) {
                 Path path = Files.createDirectories(folder.resolve(node + "-" + uuid + "-" + shard));
                 var own = new ShardStore.Settings(uuid, shard / 2, shard, maxTerms);
-                Shard copy = nodes.get(node).store().open(path, own, _ -> {});
-                copy.lease("test", -1, Duration.ofHours(1));
-                shards.put(new Place(node, uuid, shard), copy);
+                Shard replica = nodes.get(node).store().open(path, own, _ -> {});
+                replica.lease("test", -1, Duration.ofHours(1));
+                shards.put(new Place(node, uuid, shard), replica);
             }
         }
         indices.put(name, index);
@@ -134,18 +134,18 @@ public class TestCluster implements AutoCloseable {
         Shard.Stamp stamp = new Shard.Stamp(logIndex++, 1, 0);
         for (var writes : byShard.entrySet()) {
             for (String node : index.groupOf(writes.getKey()).members()) {
-                Shard copy = shards.get(new Place(node, index.uuid(), writes.getKey()));
-                assertThat(copy.apply(stamp, index.mapping(), writes.getValue()))
+                Shard replica = shards.get(new Place(node, index.uuid(), writes.getKey()));
+                assertThat(replica.apply(stamp, index.mapping(), writes.getValue()))
                         .hasOnlyElementsOfType(WriteResult.Applied.class);
             }
         }
     }
 
-    /** Turns the rows in memory into segments, on one node's copies. */
+    /** Turns the rows in memory into segments, on one node's replicas. */
     public void commit(String node) throws IOException {
-        for (var copy : shards.entrySet()) {
-            if (copy.getKey().node().equals(node)) {
-                copy.getValue().commit();
+        for (var replica : shards.entrySet()) {
+            if (replica.getKey().node().equals(node)) {
+                replica.getValue().commit();
             }
         }
     }
@@ -173,12 +173,12 @@ public class TestCluster implements AutoCloseable {
         return new Cut(1, numbers);
     }
 
-    public JoinService engine(String node) {
+    public QueryEngine engine(String node) {
         return nodes.get(node).engine();
     }
 
     /** Lists the node among the cluster's members, and gives its place there, for a layer above the engine. */
-    protected JoinService.Host join(String node) {
+    protected QueryEngine.Host join(String node) {
         members.put(node, new NodeInfo(node, "", "", "", "", true, false));
         return nodes.get(node).host();
     }
@@ -192,11 +192,11 @@ public class TestCluster implements AutoCloseable {
     }
 
     public Engine.Query query(Plan plan, Cut cut) {
-        return query(plan, cut, Engine.KeyTravel.AUTO);
+        return query(plan, cut, Engine.DynamicFilterMode.AUTO);
     }
 
-    public Engine.Query query(Plan plan, Cut cut, Engine.KeyTravel keyTravel) {
-        return new Engine.Query(plan, List.of(), indices, cut, false, keyTravel);
+    public Engine.Query query(Plan plan, Cut cut, Engine.DynamicFilterMode dynamicFilterMode) {
+        return new Engine.Query(plan, List.of(), indices, cut, false, dynamicFilterMode);
     }
 
     public Execution start(String node, Plan plan) {

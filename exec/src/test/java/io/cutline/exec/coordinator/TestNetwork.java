@@ -69,18 +69,18 @@ public final class TestNetwork {
         watcher.accept(to, request);
         boolean local = from.equals(to);
         var handler = (Transport.Handler<Q, R>) handlers.get(to).get(rpc.name());
-        CompletableFuture<R> handled = handler.handle(from, local ? request : copy(rpc.request(), request));
+        CompletableFuture<R> handled = handler.handle(from, local ? request : replica(rpc.request(), request));
         CompletableFuture<R> reply = handled.thenApply(value -> {
             if (losesReply.test(to, value) || dead.contains(to)) {
                 throw new NoReply(to, "connection reset");
             }
-            return local ? value : copy(rpc.reply(), value);
+            return local ? value : replica(rpc.reply(), value);
         });
         reply.whenComplete((_, _) -> handled.cancel(false));
         return reply;
     }
 
-    private static <T> T copy(Codec<T> codec, T value) {
+    private static <T> T replica(Codec<T> codec, T value) {
         return codec.decode(codec.encode(value));
     }
 }

@@ -2,7 +2,7 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.placement.Layout;
+import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
@@ -31,7 +31,7 @@ class RelayTest {
     void everyRowArrivesOnceWhicheverNodeOfTheTreeFails() {
         Seeds.run(150, seed -> {
             SimulatedScans scans = new SimulatedScans(seed, new Branching(1, 2 + (int) (seed % 3)));
-            FanOutTest.scanThroughFaults(scans, seed);
+            ExchangeTest.scanThroughFaults(scans, seed);
             // A request whose cancellation was lost goes on until its scan ends, and then waits for the sweep.
             scans.sim.run(Duration.ofMinutes(2));
             assertThat(scans.heldByRelays()).as("seed %d", seed).isZero();
@@ -39,7 +39,7 @@ class RelayTest {
     }
 
     @Test
-    void aShardWithNoCopyLeftFailsTheScanPromptly() {
+    void aShardWithNoReplicaLeftFailsTheScanPromptly() {
         for (Consumer<SimNode> fault : List.<Consumer<SimNode>>of(SimNode::crash, SimNode::pause)) {
             SimulatedScans scans = new SimulatedScans(6, new Branching(1, 4));
             Stream.of("n1", "n2", "n3").map(scans::node).forEach(fault);
@@ -51,7 +51,7 @@ class RelayTest {
     }
 
     @Test
-    void aCutThatEveryCopyHasDroppedFailsTheScanAtOnce() {
+    void aCutThatEveryReplicaHasDroppedFailsTheScanAtOnce() {
         SimulatedScans scans = new SimulatedScans(8, new Branching(1, 2));
         SimulatedScans.WORKERS.forEach(node -> scans.refusing.put(node, ScanReply.Reason.EXPIRED));
         scans.load(1, BETWEEN_SCANS);
@@ -82,7 +82,7 @@ class RelayTest {
         assertThat(tree.peers).isLessThan(70);
     }
 
-    /** Three copies of a hundred groups can be read on 34 nodes. */
+    /** Three replicas of a hundred groups can be read on 34 nodes. */
     @Test
     void aLightScanAsksFewWorkers() {
         assertThat(oneCoordinator(100, Branching.DEFAULT).workersPerScan).isLessThan(48);
@@ -120,7 +120,7 @@ class RelayTest {
             SimulatedScans scans = warm(64, branching);
             scans.sim.network().slowDown("coordinator", Duration.ofMillis(400));
             scans.load(50, Duration.ofMillis(500));
-            FanOutTest.assertWithinBudget(exact(scans, SHARDS));
+            ExchangeTest.assertWithinBudget(exact(scans, SHARDS));
         }
     }
 
@@ -185,7 +185,7 @@ class RelayTest {
     private static SimulatedScans cluster(int nodes, Branching branching) {
         Map<String, NodeInfo> infos = new TreeMap<>();
         names(nodes).forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
-        var groups = Layout.groups(
+        var groups = InitialPlacement.groups(
                 new ClusterState(1, infos, Map.of()), new IndexSettings(SHARDS, 2, 10), new SplittableRandom(0));
         SimulatedScans scans = new SimulatedScans(0, branching, names(nodes), groups);
         scans.serviceTime = Duration.ofMillis(1);

@@ -22,7 +22,7 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.Traffic;
 import io.cutline.exec.task.WorkerCalls;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -71,9 +71,9 @@ final class SimulatedScans {
     Duration serviceTime = Duration.ofMillis(2);
     private final IndexInfo index;
     private final Branching branching;
-    private final Map<String, Dispatcher> dispatchers = new HashMap<>();
+    private final Map<String, ExchangeManager> dispatchers = new HashMap<>();
     private final Map<String, Memory> relayMemory = new HashMap<>();
-    private final Map<String, Dispatcher.LocalWorker> localWorkers = new HashMap<>();
+    private final Map<String, ExchangeManager.LocalWorker> localWorkers = new HashMap<>();
     private final long relayPageBytes;
     private int started;
 
@@ -100,7 +100,7 @@ final class SimulatedScans {
         index = new IndexInfo(
                 "orders", new UUID(0, 0), 0, true, new IndexSettings(shards, 2, 10), Mapping.EMPTY, groups);
         workers.forEach(this::startWorker);
-        startDispatcher(sim.start("coordinator"));
+        startExchanges(sim.start("coordinator"));
     }
 
     static List<Long> allRows(int shards) {
@@ -113,9 +113,9 @@ final class SimulatedScans {
         return relayMemory.values().stream().mapToLong(Memory::used).sum();
     }
 
-    private Dispatcher startDispatcher(SimNode node) {
+    private ExchangeManager startExchanges(SimNode node) {
         var known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
-        var dispatcher = new Dispatcher(
+        var exchanges = new ExchangeManager(
                 node,
                 node,
                 new Catalog() {
@@ -130,8 +130,8 @@ final class SimulatedScans {
                     }
                 },
                 branching);
-        dispatchers.put(node.self(), dispatcher);
-        return dispatcher;
+        dispatchers.put(node.self(), exchanges);
+        return exchanges;
     }
 
     static List<String> members(int group) {
@@ -165,9 +165,9 @@ final class SimulatedScans {
         Memory own = Memory.ofNode(Long.MAX_VALUE);
         relayMemory.put(name, own);
         localWorkers.put(name, request -> handler.handle(name, request));
-        Dispatcher dispatcher = startDispatcher(node);
+        ExchangeManager exchanges = startExchanges(node);
         if (!branching.equals(Branching.FLAT)) {
-            new Relay(dispatcher, localWorkers.get(name), node, own::part, relayPageBytes).serve();
+            new Relay(exchanges, localWorkers.get(name), node, own::part, relayPageBytes).serve();
         }
     }
 
@@ -182,9 +182,9 @@ final class SimulatedScans {
 
     private ScanReply page(String node, ScanRequest request) {
         List<Long> rows = new ArrayList<>();
-        List<Cursor> remaining = new ArrayList<>();
+        List<ShardCursor> remaining = new ArrayList<>();
         List<ScanReply.Refusal> refusals = new ArrayList<>();
-        for (Cursor cursor : request.cursors()) {
+        for (ShardCursor cursor : request.cursors()) {
             if (refusing.containsKey(node) || fickleTwice()) {
                 refusals.add(
                         new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
@@ -200,7 +200,7 @@ final class SimulatedScans {
                 next++;
             }
             if (next < BATCHES * ROWS_PER_BATCH) {
-                remaining.add(new Cursor(
+                remaining.add(new ShardCursor(
                         cursor.shard(), cursor.cutSeqNo(), next / ROWS_PER_BATCH, next % ROWS_PER_BATCH - 1));
             }
         }
@@ -241,13 +241,13 @@ final class SimulatedScans {
     }
 
     private void scan(SimNode coordinator) {
-        List<Cursor> cursors = IntStream.range(0, index.settings().shards())
-                .mapToObj(shard -> Cursor.start(shard, ROWS_PER_BATCH - 1))
+        List<ShardCursor> cursors = IntStream.range(0, index.settings().shards())
+                .mapToObj(shard -> ShardCursor.start(shard, ROWS_PER_BATCH - 1))
                 .toList();
         Packed fragment = Packed.of(Codec.of(String.class), "fragment");
         UUID id = new UUID(sim.random().nextLong(), sim.random().nextLong());
-        var job = new Dispatcher.Job(id, index, cursors, fragment, 0, List.of());
-        Dispatcher.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
+        var job = new ExchangeManager.Job(id, index, cursors, fragment, 0, List.of());
+        ExchangeManager.LocalWorker local = localWorkers.getOrDefault(coordinator.self(), _ -> {
             throw new AssertionError("the coordinator holds no shard");
         });
         read(
@@ -257,23 +257,23 @@ final class SimulatedScans {
                 sim.nowNanos());
     }
 
-    private void read(SimNode coordinator, FanOut fanOut, List<Long> rows, long startNanos) {
-        fanOut.next().whenComplete((page, failure) -> {
+    private void read(SimNode coordinator, Exchange exchange, List<Long> rows, long startNanos) {
+        exchange.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {
                     Arrays.stream(((LongVector) batch.column(0)).values()).forEach(rows::add);
                 }
                 // A reader that is slow lets pages pile up, and holds back new requests.
                 coordinator.schedule(
-                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, fanOut, rows, startNanos));
+                        Duration.ofMillis(fickle() ? 30 : 0), () -> read(coordinator, exchange, rows, startNanos));
             } else {
-                fanOut.close();
+                exchange.close();
                 results.add(new Result(
                         rows.stream().sorted().toList(),
                         Optional.ofNullable(failure).map(CutlineException::of),
                         Duration.ofNanos(sim.nowNanos() - startNanos),
                         sim.nowNanos(),
-                        fanOut.traffic()));
+                        exchange.traffic()));
             }
         });
     }

@@ -9,7 +9,7 @@ import io.cutline.core.memory.Memory;
 import org.junit.jupiter.api.Test;
 
 class MemoryTest {
-    /** Only OVERLOADED sends a fragment on to another copy. */
+    /** Only OVERLOADED sends a fragment on to another replica. */
     @Test
     void aFullNodeBlamesAQueryThatWantsMostOfIt() {
         Memory node = Memory.ofNode(100);

@@ -29,7 +29,7 @@ class SpillFileTest {
         Path path = Files.createFile(folder.resolve("file"));
         try (Spill spill = new SpillFolder(folder.resolve("spill")).forQuery(LIMITS)) {
             Files.createDirectory(folder.resolve("spill"));
-            Run run = spill.adopt(FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE))
+            SpillRun run = spill.adopt(FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE))
                     .newRun();
             run.add(ROWS);
             assertThat(run.read(0).row(2)).containsExactly("three");
@@ -54,7 +54,7 @@ class SpillFileTest {
                     file.newRun().add(ROWS);
                 }
             }
-            Run run = spill.newFile().newRun();
+            SpillRun run = spill.newFile().newRun();
             assertThatThrownBy(() -> Collections.nCopies(10, ROWS).forEach(run::add))
                     .hasMessageContaining("cutline.query_spill");
         }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.core.expr.Expr;
-import io.cutline.plan.physical.Cursor;
+import io.cutline.plan.physical.ShardCursor;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class SharedReadersTest {
     private static final Fragment.Target TARGET = new Fragment.Target(new UUID(1, 1), 0, 1, 10);
-    private static final List<Cursor> EMPTY_SHARD = List.of(Cursor.start(0, -1));
+    private static final List<ShardCursor> EMPTY_SHARD = List.of(ShardCursor.start(0, -1));
 
     @TempDir
     Path folder;
@@ -33,9 +33,9 @@ class SharedReadersTest {
     private final SharedReaders shared = new SharedReaders((_, _, _) -> Optional.ofNullable(trusted.get()));
 
     @BeforeEach
-    void openNewCopy() throws IOException {
+    void openNewReplica() throws IOException {
         var settings = new ShardStore.Settings(TARGET.index(), 0, 0, 10);
-        trusted.set(store.open(Files.createTempDirectory(folder, "copy"), settings, _ -> {}));
+        trusted.set(store.open(Files.createTempDirectory(folder, "replica"), settings, _ -> {}));
     }
 
     @AfterEach
@@ -57,16 +57,16 @@ class SharedReadersTest {
     }
 
     @Test
-    void aCopyThatIsReplacedOrDoubtedIsNotReadAgain() throws IOException {
+    void aReplicaThatIsReplacedOrDoubtedIsNotReadAgain() throws IOException {
         try (Readers old = shared.open(TARGET, EMPTY_SHARD)) {
-            openNewCopy();
+            openNewReplica();
             try (Readers fresh = shared.open(TARGET, EMPTY_SHARD)) {
                 assertThat(fresh).isNotSameAs(old);
             }
         }
         trusted.set(null);
         try (Readers none = shared.open(TARGET, EMPTY_SHARD)) {
-            assertThat(none.refusals()).containsExactly(new ScanReply.Refusal(0, ScanReply.Reason.NO_TRUSTED_COPY));
+            assertThat(none.refusals()).containsExactly(new ScanReply.Refusal(0, ScanReply.Reason.NO_TRUSTED_REPLICA));
         }
     }
 

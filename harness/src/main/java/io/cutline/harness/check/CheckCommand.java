@@ -79,7 +79,7 @@ public final class CheckCommand implements Callable<Integer> {
     @Option(
             names = "-D",
             paramLabel = "NAME=VALUE",
-            description = "A system property for the nodes, such as cutline.share_rows.")
+            description = "A system property for the nodes, such as cutline.task_rows.")
     Map<String, String> properties = new LinkedHashMap<>();
 
     @Option(

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /**
  * A query as relational algebra. Columns are known by position.
  *
- * <p>Filters are already pushed down and unused columns trimmed. The plan says nothing of which side drives a join, or
+ * <p>Filters are already pushed down and unused columns trimmed. The plan says nothing of which side of a join is built, or
  * where an operator runs: the engine decides that from live counts, so one plan serves every run of a statement.
  */
 public sealed interface Plan {

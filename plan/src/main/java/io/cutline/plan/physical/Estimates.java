@@ -25,12 +25,12 @@ final class Estimates {
     private static final int LEAST_EQUAL_PAIRS = 20;
 
     private final Binding binding;
-    private final Planner.Counts counts;
+    private final PhysicalPlanner.Counts counts;
     private final IdentityHashMap<Plan.Scan, Estimate> scans = new IdentityHashMap<>();
     private final List<Estimate> shared = new ArrayList<>();
     private final Map<List<String>, Double> values = new HashMap<>();
 
-    Estimates(Binding binding, Planner.Counts counts) {
+    Estimates(Binding binding, PhysicalPlanner.Counts counts) {
         this.binding = binding;
         this.counts = counts;
     }
@@ -45,19 +45,19 @@ final class Estimates {
         shared.add(of(plan, List.of()));
     }
 
-    Estimate of(Plan plan, List<Demand> demands) {
+    Estimate of(Plan plan, List<DynamicFilter> dynamicFilters) {
         return switch (plan) {
-            case Plan.Scan scan -> scan(scan, demands);
+            case Plan.Scan scan -> scan(scan, dynamicFilters);
             case Plan.Values values -> new Estimate(values.rows().size(), Double.MAX_VALUE);
             case Plan.Filter filter -> {
-                Estimate input = of(filter.input(), demands);
+                Estimate input = of(filter.input(), dynamicFilters);
                 yield input.withRows(input.rows() * SHARE_PASSING_FILTER);
             }
-            case Plan.Project project -> of(project.input(), Demand.through(project, demands));
-            case Plan.Join join -> join(join, demands);
+            case Plan.Project project -> of(project.input(), DynamicFilter.through(project, dynamicFilters));
+            case Plan.Join join -> join(join, dynamicFilters);
             case Plan.Aggregate aggregate when aggregate.groupBy().isEmpty() -> new Estimate(1, Double.MAX_VALUE);
             case Plan.Aggregate aggregate -> {
-                Estimate input = of(aggregate.input(), Demand.through(aggregate, demands));
+                Estimate input = of(aggregate.input(), DynamicFilter.through(aggregate, dynamicFilters));
                 yield input.withRows(input.rows() * GROUPS_PER_ROW);
             }
             case Plan.Sort sort -> {
@@ -65,12 +65,12 @@ final class Estimates {
                 yield input.withRows(Math.min(input.rows(), (double)
                         binding.bind(sort.offset(), sort.limit()).count()));
             }
-            case Plan.GroupLimit limit -> of(limit.input(), Demand.through(limit, demands));
-            case Plan.With with -> of(with.body(), demands);
+            case Plan.GroupLimit limit -> of(limit.input(), DynamicFilter.through(limit, dynamicFilters));
+            case Plan.With with -> of(with.body(), dynamicFilters);
             case Plan.Shared rows -> shared.get(rows.id());
             case Plan.UnionAll union ->
                 union.inputs().stream()
-                        .map(input -> of(input, demands))
+                        .map(input -> of(input, dynamicFilters))
                         .reduce((a, b) -> new Estimate(a.rows() + b.rows(), Math.max(a.documents(), b.documents())))
                         .orElseThrow();
         };
@@ -111,21 +111,21 @@ final class Estimates {
                 : (double) half * (sample.size() - half) / (double) equal;
     }
 
-    private Estimate scan(Plan.Scan scan, List<Demand> demands) {
+    private Estimate scan(Plan.Scan scan, List<DynamicFilter> dynamicFilters) {
         Estimate all = scans.computeIfAbsent(scan, _ -> counts.estimate(scan.index(), binding.bindKnown(scan)));
         double rows = all.rows();
-        for (Demand demand : demands) {
-            rows *= Math.min(1, demand.driver().rows() / distinctKeys(all, demand.driver()));
+        for (DynamicFilter dynamicFilter : dynamicFilters) {
+            rows *= Math.min(1, dynamicFilter.driver().rows() / distinctKeys(all, dynamicFilter.driver()));
         }
         return all.withRows(rows);
     }
 
-    private Estimate join(Plan.Join join, List<Demand> demands) {
-        Estimate left = of(join.left(), Demand.toLeft(join, demands));
+    private Estimate join(Plan.Join join, List<DynamicFilter> dynamicFilters) {
+        Estimate left = of(join.left(), DynamicFilter.toLeft(join, dynamicFilters));
         if (join.kind() == Plan.Join.Kind.ANTI) {
             return left;
         }
-        Estimate right = of(join.right(), Demand.toRight(join, demands));
+        Estimate right = of(join.right(), DynamicFilter.toRight(join, dynamicFilters));
         double pairs = left.rows() * right.rows() / (join.keys().isEmpty() ? 1 : distinctKeys(left, right));
         double rows = switch (join.kind()) {
             case INNER -> pairs;

@@ -33,13 +33,13 @@ final class PredicatePushdown {
     private static final int MAX_GROWTH_BY_INLINING = 100;
 
     /** A plan, which variable each of its columns holds, and how many operators deep it is. */
-    private record Planned(Plan plan, Layout layout, int depth) {
+    private record Planned(Plan plan, ColumnLayout layout, int depth) {
         Planned {
             requireShallow(depth);
         }
 
         Planned under(Plan operator, List<Ref> columns) {
-            return new Planned(operator, new Layout(columns), depth + 1);
+            return new Planned(operator, new ColumnLayout(columns), depth + 1);
         }
 
         Planned under(Plan operator) {
@@ -78,7 +78,7 @@ final class PredicatePushdown {
         return switch (node) {
             case Node.Scan scan -> {
                 List<Integer> all = Trimmer.first(scan.fields().size());
-                Layout layout = new Layout(scan.columns());
+                ColumnLayout layout = new ColumnLayout(scan.columns());
                 Expr filter = byPosition(Exprs.and(conditions), layout);
                 yield new Planned(new Plan.Scan(scan.index(), scan.fields(), filter, all), layout, 0);
             }
@@ -106,7 +106,7 @@ final class PredicatePushdown {
     }
 
     private static Planned leaf(Node node, Plan plan, List<Expr> conditions) {
-        return filter(new Planned(plan, new Layout(node.columns()), 0), conditions);
+        return filter(new Planned(plan, new ColumnLayout(node.columns()), 0), conditions);
     }
 
     private static Planned filter(Planned input, List<Expr> conditions) {
@@ -180,8 +180,8 @@ final class PredicatePushdown {
     }
 
     private static Planned hashJoin(Kind kind, Planned left, Planned right, List<Expr> conditions) {
-        Layout both =
-                new Layout(Lists.concat(left.layout().columns(), right.layout().columns()));
+        ColumnLayout both = new ColumnLayout(
+                Lists.concat(left.layout().columns(), right.layout().columns()));
         return new Planned(
                 JoinKeys.join(kind, left.plan(), right.plan(), byPosition(Exprs.and(conditions), both)),
                 kind == Kind.SEMI || kind == Kind.ANTI ? left.layout() : both,
@@ -190,7 +190,7 @@ final class PredicatePushdown {
 
     private static Planned project(
             Function<List<Expr>, Planned> input, List<Expr> values, List<Ref> columns, List<Expr> conditions) {
-        Layout output = new Layout(columns);
+        ColumnLayout output = new ColumnLayout(columns);
         return inline(Lists.map(conditions, condition -> Exprs.remap(condition, output::position)), values)
                 .map(below -> project(input.apply(Exprs.conjuncts(Exprs.and(below))), values, columns))
                 .orElseGet(() -> filter(project(input.apply(List.of()), values, columns), conditions));
@@ -201,7 +201,8 @@ final class PredicatePushdown {
         if (input.plan() instanceof Plan.Project inner) {
             Optional<List<Expr>> merged = inline(computed, inner.columns());
             if (merged.isPresent()) {
-                return new Planned(new Plan.Project(inner.input(), merged.get()), new Layout(columns), input.depth());
+                return new Planned(
+                        new Plan.Project(inner.input(), merged.get()), new ColumnLayout(columns), input.depth());
             }
         }
         return input.under(new Plan.Project(input.plan(), computed), columns);
@@ -254,7 +255,7 @@ final class PredicatePushdown {
     /** No condition passes a LIMIT or an OFFSET, since it would change which rows they count. */
     private Planned sort(Node.Sort sort, List<Expr> conditions) {
         Planned input = plan(sort.input(), sort.dropsRows() ? List.of() : conditions);
-        List<SortKey> keys = Layout.move(sort.keys(), input.layout()::position);
+        List<SortKey> keys = ColumnLayout.move(sort.keys(), input.layout()::position);
         Planned sorted;
         if (!sort.partition().isEmpty()) {
             List<Integer> groups = input.layout().positions(sort.partition());
@@ -274,7 +275,7 @@ final class PredicatePushdown {
         });
         return new Planned(
                 arms.size() == 1 ? arms.getFirst().plan() : new Plan.UnionAll(Lists.map(arms, Planned::plan)),
-                new Layout(union.columns()),
+                new ColumnLayout(union.columns()),
                 1 + arms.stream().mapToInt(Planned::depth).max().orElseThrow());
     }
 
@@ -283,7 +284,7 @@ final class PredicatePushdown {
         return rows.layout().columns().equals(node.columns()) ? rows : project(rows, node.columns(), node.columns());
     }
 
-    private static Expr byPosition(Expr overVariables, Layout layout) {
+    private static Expr byPosition(Expr overVariables, ColumnLayout layout) {
         return shallow(Exprs.remap(overVariables, layout::position));
     }
 

@@ -46,7 +46,7 @@ record Product(List<Node> inputs, List<Node> constants, List<Expr> conditions) {
 
     /**
      * The order as written, except that an input waits until an equality ties it to those before it. That avoids needless
-     * cross products. Sizes are not known here: the engine picks the driving side of each join when it runs.
+     * cross products. Sizes are not known here: the engine picks the build side of each join when it runs.
      */
     List<Node> inJoinOrder() {
         List<Expr.Call> equalities = conditions.stream()

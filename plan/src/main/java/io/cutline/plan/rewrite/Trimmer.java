@@ -89,8 +89,8 @@ final class Trimmer {
             case Plan.Aggregate aggregate -> aggregate(aggregate, wanted);
             case Plan.Sort sort -> {
                 Trimmed input = trim(sort.input(), Lists.concat(wanted, Lists.map(sort.keys(), SortKey::column)));
-                yield input.under(
-                        new Plan.Sort(input.plan(), Layout.move(sort.keys(), input::at), sort.offset(), sort.limit()));
+                yield input.under(new Plan.Sort(
+                        input.plan(), ColumnLayout.move(sort.keys(), input::at), sort.offset(), sort.limit()));
             }
             case Plan.GroupLimit limit -> groupLimit(limit, wanted);
             case Plan.UnionAll union ->
@@ -161,7 +161,7 @@ final class Trimmer {
         return input.under(new Plan.GroupLimit(
                 input.plan(),
                 Lists.map(limit.groupBy(), input::at),
-                Layout.move(limit.keys(), input::at),
+                ColumnLayout.move(limit.keys(), input::at),
                 limit.offset(),
                 limit.limit()));
     }

@@ -11,7 +11,7 @@ import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 
-/** A copy that starts passes over the writes that are only in its log. */
+/** A replica that starts passes over the writes that are only in its log. */
 public final class SkipLogOnStart {
     private SkipLogOnStart() {}
 

@@ -2,12 +2,12 @@ package io.cutline.cluster.raft;
 
 import io.cutline.planted.StandIn;
 
-/** A copy that starts believes whatever its disk holds. */
+/** A replica that starts believes whatever its disk holds. */
 public final class TrustAnyDisk {
     private TrustAnyDisk() {}
 
-    @StandIn(in = Gate.class)
-    static boolean isLoneVoter(Gate gate) {
+    @StandIn(in = RecoveryGate.class)
+    static boolean isLoneVoter(RecoveryGate gate) {
         return true;
     }
 }

@@ -3,13 +3,13 @@ package io.cutline.exec.exchange;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.planted.StandIn;
 
-/** A scan fails with the first copy that does not answer. */
+/** A scan fails with the first replica that does not answer. */
 public final class NoFailover {
     private NoFailover() {}
 
-    @StandIn(in = FanOut.class)
-    static void failed(Peers.Peer peer) {
+    @StandIn(in = Exchange.class)
+    static void failed(WorkerHealth.Peer peer) {
         peer.failed();
-        throw new NoReply("of a copy", "and no other was asked");
+        throw new NoReply("of a replica", "and no other was asked");
     }
 }

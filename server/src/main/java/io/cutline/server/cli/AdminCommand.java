@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Upkeep of a running cluster, through any node's REST port. */
-@Command(name = "admin", description = "Drains or forgets a node, or goes on after losing copies for good.")
+@Command(name = "admin", description = "Drains or forgets a node, or goes on after losing replicas for good.")
 final class AdminCommand {
     @Option(
             names = "--http",
@@ -24,17 +24,19 @@ final class AdminCommand {
         call("POST", "/_cluster/_init");
     }
 
-    @Command(name = "drain", description = "Starts moving every copy off a node. /_cat/nodes shows how many are left.")
+    @Command(
+            name = "drain",
+            description = "Starts moving every replica off a node. /_cat/nodes shows how many are left.")
     void drain(@Parameters(paramLabel = "NODE") String node) throws IOException {
         call("PUT", "/_nodes/" + escape(node) + "/_drain");
     }
 
-    @Command(name = "undrain", description = "Lets a drained node hold copies again.")
+    @Command(name = "undrain", description = "Lets a drained node hold replicas again.")
     void undrain(@Parameters(paramLabel = "NODE") String node) throws IOException {
         call("DELETE", "/_nodes/" + escape(node) + "/_drain");
     }
 
-    @Command(name = "forget-node", description = "Removes a node that is down and holds no copy.")
+    @Command(name = "forget-node", description = "Removes a node that is down and holds no replica.")
     void forgetNode(@Parameters(paramLabel = "NODE") String node) throws IOException {
         call("DELETE", "/_nodes/" + escape(node));
     }
@@ -42,7 +44,7 @@ final class AdminCommand {
     @Command(
             name = "accept-data-loss",
             description =
-                    "Lets an index go on with the copies that are up, as they are. Acknowledged writes may be lost.")
+                    "Lets an index go on with the replicas that are up, as they are. Acknowledged writes may be lost.")
     void acceptDataLoss(@Parameters(paramLabel = "INDEX") String index) throws IOException {
         call("POST", "/" + escape(index) + "/_accept_data_loss");
     }

@@ -113,7 +113,7 @@ final class ClusterCommand {
         System.out.println(line(node));
     }
 
-    @Command(name = "add-node", description = "Adds a node, which then gets a share of the copies.")
+    @Command(name = "add-node", description = "Adds a node, which then gets a share of the replicas.")
     void addNode(@Mixin ClusterFolder folder) throws IOException {
         Layout layout = folder.update(() -> {
             Layout old = folder.read();
@@ -175,7 +175,7 @@ final class ClusterCommand {
 
     private static boolean holdsData(Layout layout) throws IOException {
         for (Member node : layout.nodes()) {
-            if (DataFolder.holdsCopies(Path.of(node.data()))) {
+            if (DataFolder.holdsReplicas(Path.of(node.data()))) {
                 return true;
             }
         }

@@ -62,13 +62,13 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--sql-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
     int sqlPort = Layout.DEFAULT_SQL_PORT;
 
-    @Option(names = "--zone", description = "What it may fail together with. A shard's copies go to different zones.")
+    @Option(names = "--zone", description = "What it may fail together with. A shard's replicas go to different zones.")
     String zone = "";
 
     @Option(
             names = "--rebuild-after",
             paramLabel = "TIME",
-            description = "How long a node may stay away before its copies are rebuilt elsewhere. Default: 60s.")
+            description = "How long a node may stay away before its replicas are rebuilt elsewhere. Default: 60s.")
     Duration rebuildAfter = NodeConfig.DEFAULT_REBUILD_AFTER;
 
     @Option(

@@ -1,8 +1,8 @@
 package io.cutline.server.drill;
 
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.exec.coordinator.JoinService;
-import io.cutline.exec.coordinator.JoinSettings;
+import io.cutline.exec.coordinator.EngineSettings;
+import io.cutline.exec.coordinator.QueryEngine;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
@@ -39,8 +39,8 @@ public final class Drill {
         Map<String, Loopback> network = new ConcurrentHashMap<>();
         try (Shelves shelves = new Shelves(folder, random);
                 ThreadScheduler thread = new ThreadScheduler("drill");
-                JoinService first = engine(Shelves.NODES.getFirst(), shelves, network, thread, folder);
-                JoinService _ = engine(Shelves.NODES.getLast(), shelves, network, thread, folder);
+                QueryEngine first = engine(Shelves.NODES.getFirst(), shelves, network, thread, folder);
+                QueryEngine _ = engine(Shelves.NODES.getLast(), shelves, network, thread, folder);
                 ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
             Sessions sessions = new SqlService(shelves, shelves, first, thread, InstantSource.system());
             shelves.fill();
@@ -58,18 +58,18 @@ public final class Drill {
         }
     }
 
-    private static JoinService engine(
+    private static QueryEngine engine(
             String node, Shelves shelves, Map<String, Loopback> network, ThreadScheduler thread, Path folder) {
         network.put(node, new Loopback(node, network, thread));
-        return new JoinService(
-                new JoinService.Host(
+        return new QueryEngine(
+                new QueryEngine.Host(
                         network.get(node),
                         thread,
                         shelves,
                         shelves.heldBy(node),
                         shelves.store(),
                         folder.resolve(node)),
-                JoinSettings.fromSystem(),
+                EngineSettings.fromSystem(),
                 new SimpleMeterRegistry());
     }
 

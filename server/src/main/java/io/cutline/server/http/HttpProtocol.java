@@ -28,12 +28,12 @@ public final class HttpProtocol implements Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
 
     private final Router router;
-    private final Door door;
+    private final Authenticator authenticator;
     private final Budget budget;
     private final MeterRegistry meters;
 
-    public HttpProtocol(Router router, Budget budget, MeterRegistry meters, Door door) {
-        this.door = door;
+    public HttpProtocol(Router router, Budget budget, MeterRegistry meters, Authenticator authenticator) {
+        this.authenticator = authenticator;
         this.router = router;
         this.budget = budget;
         this.meters = meters;
@@ -42,7 +42,8 @@ public final class HttpProtocol implements Protocol {
     @Override
     public List<ChannelHandler> codecs() {
         ChannelHandler http = new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10));
-        return Stream.concat(door.encryption().stream(), Stream.of(http)).toList();
+        return Stream.concat(authenticator.encryption().stream(), Stream.of(http))
+                .toList();
     }
 
     @Override
@@ -73,7 +74,7 @@ public final class HttpProtocol implements Protocol {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
             SameOrigin.require(head);
-            Caller caller = door.admit(head.headers());
+            Caller caller = authenticator.admit(head.headers());
             loginDeadline.cancel(false);
             Router.Route route = router.find(head.method().name(), target.segments());
             routeName = route.method() + " " + route.pattern();

@@ -1,6 +1,6 @@
 package io.cutline.server.net;
 
-import io.cutline.cluster.net.Outlet;
+import io.cutline.cluster.net.ChannelWriter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.ChannelFuture;
@@ -32,7 +32,7 @@ public final class Client {
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
 
     private final SocketChannel channel;
-    private final Outlet outlet;
+    private final ChannelWriter channelWriter;
     private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
     private final AtomicLong inboxBytes = new AtomicLong();
     private volatile Runnable cancelWork = () -> {};
@@ -45,7 +45,7 @@ public final class Client {
 
     Client(SocketChannel channel) {
         this.channel = channel;
-        outlet = new Outlet(channel);
+        channelWriter = new ChannelWriter(channel);
         lastWrite = channel.newSucceededFuture();
         channel.pipeline().addLast(new Receiver());
     }
@@ -74,7 +74,7 @@ public final class Client {
             ReferenceCountUtil.release(message);
             throw new ClientGone();
         }
-        lastWrite = outlet.send(message);
+        lastWrite = channelWriter.send(message);
     }
 
     public boolean isEncrypted() {

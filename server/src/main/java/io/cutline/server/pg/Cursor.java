@@ -31,8 +31,8 @@ final class Cursor implements AutoCloseable {
      * @param checkpoint runs before each wait for rows, and may throw
      */
     void send(Output out, long limit, Zone zone, Runnable checkpoint) {
-        if (result instanceof CopyResult copy && !ended) {
-            copy(copy, out, zone, checkpoint);
+        if (result instanceof CopyResult replica && !ended) {
+            replica(replica, out, zone, checkpoint);
             return;
         }
         long sent = 0;
@@ -50,11 +50,11 @@ final class Cursor implements AutoCloseable {
         }
     }
 
-    /** A copy cannot be suspended, so it has no limit. */
-    private void copy(CopyResult copy, Output out, Zone zone, Runnable checkpoint) {
-        out.copyOut(copy.names().size());
-        if (copy.format().header()) {
-            out.copyData(copy.format().line(copy.names()));
+    /** A replica cannot be suspended, so it has no limit. */
+    private void replica(CopyResult replica, Output out, Zone zone, Runnable checkpoint) {
+        out.copyOut(replica.names().size());
+        if (replica.format().header()) {
+            out.copyData(replica.format().line(replica.names()));
         }
         long sent = 0;
         for (; hasRows(checkpoint); position++, sent++) {
@@ -63,7 +63,7 @@ final class Cursor implements AutoCloseable {
                 values.add(
                         column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position), zone));
             }
-            out.copyData(copy.format().line(values));
+            out.copyData(replica.format().line(values));
         }
         out.signal(Output.Signal.COPY_DONE);
         out.commandComplete(result.tag(sent));

@@ -31,7 +31,7 @@ public final class PgProtocol implements Protocol {
     private final Sessions sessions;
     private final Budget budget;
     private final Optional<Security> security;
-    private final Map<CancelKey, Conversation> conversations = new ConcurrentHashMap<>();
+    private final Map<CancelKey, PgConnection> conversations = new ConcurrentHashMap<>();
     private final AtomicInteger lastProcess = new AtomicInteger();
     private final SecureRandom secrets = new SecureRandom();
 
@@ -63,7 +63,7 @@ public final class PgProtocol implements Protocol {
             }
             if (code == CANCEL_REQUEST) {
                 CancelKey key = new CancelKey(greeting.int32(), greeting.int32());
-                Optional.ofNullable(conversations.get(key)).ifPresent(Conversation::cancel);
+                Optional.ofNullable(conversations.get(key)).ifPresent(PgConnection::cancel);
             } else {
                 Map<String, String> settings = settings(code, greeting, out);
                 Caller caller = logIn(client, in, out, settings.getOrDefault("user", ""));
@@ -107,11 +107,11 @@ public final class PgProtocol implements Protocol {
     private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
         CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
         try (Session session = sessions.open(settings, caller)) {
-            Conversation conversation = new Conversation(session, in, out);
-            conversations.put(key, conversation);
-            client.whenGone(conversation::cancel);
+            PgConnection connection = new PgConnection(session, in, out);
+            conversations.put(key, connection);
+            client.whenGone(connection::cancel);
             out.authenticated(key);
-            conversation.run();
+            connection.run();
         } finally {
             conversations.remove(key);
         }

@@ -36,16 +36,16 @@ public final class CatEndpoints {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
         }
         CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node");
-        for (Health.Copy copy : health.copies()) {
-            if (only == null ? request.caller().may(Right.READ, copy.index()) : only.equals(copy.index())) {
-                Object docs = copy.docs().isPresent() ? copy.docs().getAsLong() : null;
+        for (Health.Replica replica : health.replicas()) {
+            if (only == null ? request.caller().may(Right.READ, replica.index()) : only.equals(replica.index())) {
+                Object docs = replica.docs().isPresent() ? replica.docs().getAsLong() : null;
                 table.add(
-                        copy.index(),
-                        copy.shard(),
-                        copy.leader() ? "p" : "r",
-                        copy.state(),
+                        replica.index(),
+                        replica.shard(),
+                        replica.leader() ? "p" : "r",
+                        replica.state(),
                         docs,
-                        copy.node().orElse(null));
+                        replica.node().orElse(null));
             }
         }
         return table.toReply(request);
@@ -68,10 +68,10 @@ public final class CatEndpoints {
                 "cluster_manager");
         for (NodeInfo node : new TreeMap<>(health.state().nodes()).values()) {
             Optional<String> name = Optional.of(node.name());
-            List<Health.Copy> copies = health.copies().stream()
-                    .filter(copy -> copy.node().equals(name))
+            List<Health.Replica> replicas = health.replicas().stream()
+                    .filter(replica -> replica.node().equals(name))
                     .toList();
-            long leads = copies.stream().filter(Health.Copy::leader).count();
+            long leads = replicas.stream().filter(Health.Replica::leader).count();
             boolean leader = health.metadataLeader().equals(name);
             String mark = leader ? "*" : "-";
             table.add(
@@ -80,7 +80,7 @@ public final class CatEndpoints {
                     node.http(),
                     node.sql(),
                     node.transport(),
-                    copies.size(),
+                    replicas.size(),
                     leads,
                     leader,
                     leader,
@@ -95,18 +95,20 @@ public final class CatEndpoints {
         CatTable table = new CatTable("health", "index", "uuid", "pri", "rep", "docs.count");
         ClusterState readable = health.state().withOnly(name -> request.caller().may(Right.READ, name));
         for (IndexInfo index : readable.indices().values()) {
-            List<Health.Copy> copies = health.copies().stream()
-                    .filter(copy -> copy.index().equals(index.name()))
+            List<Health.Replica> replicas = health.replicas().stream()
+                    .filter(replica -> replica.index().equals(index.name()))
                     .toList();
-            List<Health.Copy> leaders =
-                    copies.stream().filter(Health.Copy::leader).toList();
+            List<Health.Replica> leaders =
+                    replicas.stream().filter(Health.Replica::leader).toList();
             boolean led = leaders.size() >= index.settings().shards();
-            boolean whole = copies.stream()
-                    .allMatch(copy ->
-                            copy.state() == Health.CopyState.STARTED || copy.state() == Health.CopyState.RELOCATING);
+            boolean whole = replicas.stream()
+                    .allMatch(replica -> replica.state() == Health.ReplicaState.STARTED
+                            || replica.state() == Health.ReplicaState.RELOCATING);
             String color = whole ? "green" : "yellow";
             Object docs = led
-                    ? leaders.stream().mapToLong(copy -> copy.docs().orElse(0)).sum()
+                    ? leaders.stream()
+                            .mapToLong(replica -> replica.docs().orElse(0))
+                            .sum()
                     : null;
             table.add(
                     led ? color : "red",

@@ -3,7 +3,7 @@ package io.cutline.server.rest;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Health;
-import io.cutline.cluster.state.Health.CopyState;
+import io.cutline.cluster.state.Health.ReplicaState;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
@@ -78,7 +78,7 @@ public final class ClusterEndpoints {
                 request.param("wait_for_status").map(ClusterEndpoints::status).orElse(Health.Status.RED);
         Health health = admin.awaitHealth(wanted, timeout(request)).join();
         boolean timedOut = !health.status().isAtLeast(wanted);
-        long active = count(health, CopyState.STARTED) + count(health, CopyState.RELOCATING);
+        long active = count(health, ReplicaState.STARTED) + count(health, ReplicaState.RELOCATING);
         ObjectNode json = Json.object()
                 .put("cluster_name", CLUSTER_NAME)
                 .put("status", health.status().name().toLowerCase(Locale.ROOT))
@@ -90,20 +90,22 @@ public final class ClusterEndpoints {
                 .put("discovered_cluster_manager", health.metadataLeader().isPresent())
                 .put(
                         "active_primary_shards",
-                        health.copies().stream().filter(Health.Copy::leader).count())
+                        health.replicas().stream()
+                                .filter(Health.Replica::leader)
+                                .count())
                 .put("active_shards", active)
-                .put("relocating_shards", count(health, CopyState.RELOCATING))
-                .put("initializing_shards", count(health, CopyState.INITIALIZING))
-                .put("unassigned_shards", count(health, CopyState.UNASSIGNED))
+                .put("relocating_shards", count(health, ReplicaState.RELOCATING))
+                .put("initializing_shards", count(health, ReplicaState.INITIALIZING))
+                .put("unassigned_shards", count(health, ReplicaState.UNASSIGNED))
                 .put("delayed_unassigned_shards", 0)
                 .put("number_of_pending_tasks", 0)
                 .put("number_of_in_flight_fetch", 0)
                 .put("task_max_waiting_in_queue_millis", 0)
                 .put(
                         "active_shards_percent_as_number",
-                        health.copies().isEmpty()
+                        health.replicas().isEmpty()
                                 ? 100
-                                : 100.0 * active / health.copies().size());
+                                : 100.0 * active / health.replicas().size());
         // They name indices.
         if (request.caller().may(Right.READ, Rights.EVERY_INDEX)) {
             health.problems().forEach(json.putArray("problems")::add);
@@ -123,8 +125,10 @@ public final class ClusterEndpoints {
                         "wait_for_status must be green, yellow or red, but is [", name, "]"));
     }
 
-    private static long count(Health health, CopyState state) {
-        return health.copies().stream().filter(copy -> copy.state() == state).count();
+    private static long count(Health health, ReplicaState state) {
+        return health.replicas().stream()
+                .filter(replica -> replica.state() == state)
+                .count();
     }
 
     private static Reply done(CompletableFuture<Void> change) {

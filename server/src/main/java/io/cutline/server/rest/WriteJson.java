@@ -69,10 +69,10 @@ final class WriteJson {
         json.writeEndObject();
     }
 
-    /** An acknowledgement speaks for a majority of the copies. The rest follow. */
+    /** An acknowledgement speaks for a majority of the replicas. The rest follow. */
     private static void outcome(JsonGenerator json, IndexInfo index, String result) throws IOException {
         json.writeStringField("result", result);
-        int copies = index.groups().getFirst().members().size();
-        shards(json, index.settings().replicas() + 1, copies / 2 + 1, 0);
+        int members = index.groups().getFirst().members().size();
+        shards(json, index.settings().replicas() + 1, members / 2 + 1, 0);
     }
 }

@@ -42,7 +42,7 @@ class HttpProtocolTest {
         router.add("GET", "/{name}", request -> text(request.segment("name")));
         router.add("POST", "/wait", _ -> gate.thenApply(_ -> text("waited")).join());
         new SqlEndpoint(sessions).addTo(router);
-        var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Door.Open());
+        var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open());
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

@@ -3,7 +3,7 @@ package io.cutline.shard.column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** The codes and postings of one field in one tail or segment. Any thread may ask, and the first to ask builds. */
+/** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
     private final ColumnCache cache;
     private final SharedField field;
@@ -99,11 +99,11 @@ public final class CachedColumn {
         return postings;
     }
 
-    /** Moves a segment's arrays off the heap. A tail's go on changing, and stay. */
-    synchronized void shelve(Shelf shelf) {
-        if (codes != null && source.isSealed() && !released && shelf.hasRoomFor(chargedBytes)) {
-            codes = codes.shelved(shelf);
-            postings = postings == null ? null : postings.shelved(shelf);
+    /** Moves a segment's arrays off the heap. A memtable's go on changing, and stay. */
+    synchronized void moveOffHeap(OffHeapCache offHeapCache) {
+        if (codes != null && source.isSealed() && !released && offHeapCache.hasRoomFor(chargedBytes)) {
+            codes = codes.offHeap(offHeapCache);
+            postings = postings == null ? null : postings.offHeap(offHeapCache);
             charge();
         }
     }

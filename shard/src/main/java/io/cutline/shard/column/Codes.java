@@ -19,8 +19,8 @@ public final class Codes {
     // One of these four holds the rows.
     private final int[] narrow;
     private final long[] wide;
-    private final IntBuffer narrowShelved;
-    private final LongBuffer wideShelved;
+    private final IntBuffer narrowOffHeap;
+    private final LongBuffer wideOffHeap;
 
     private final long[] nullsByBlock;
     private final long[] mins;
@@ -35,8 +35,8 @@ public final class Codes {
         base = built.base;
         narrow = built.narrow;
         wide = built.wide;
-        narrowShelved = null;
-        wideShelved = null;
+        narrowOffHeap = null;
+        wideOffHeap = null;
         // The last block may go on changing, so what is kept by block is copied.
         nullsByBlock = built.anyNull ? Arrays.copyOf(built.nullsByBlock, blocks) : null;
         mins = Arrays.copyOf(built.mins, blocks);
@@ -46,13 +46,13 @@ public final class Codes {
         dictionary = built.dictionary;
     }
 
-    private Codes(Codes onHeap, Shelf shelf) {
+    private Codes(Codes onHeap, OffHeapCache offHeapCache) {
         size = onHeap.size;
         base = onHeap.base;
         narrow = null;
         wide = null;
-        narrowShelved = onHeap.narrow == null ? null : shelf.put(onHeap.narrow);
-        wideShelved = onHeap.wide == null ? null : shelf.put(onHeap.wide);
+        narrowOffHeap = onHeap.narrow == null ? null : offHeapCache.put(onHeap.narrow);
+        wideOffHeap = onHeap.wide == null ? null : offHeapCache.put(onHeap.wide);
         nullsByBlock = onHeap.nullsByBlock;
         mins = onHeap.mins;
         maxes = onHeap.maxes;
@@ -62,8 +62,8 @@ public final class Codes {
     }
 
     /** The same, with only what is known of each block left on the heap. */
-    Codes shelved(Shelf shelf) {
-        return narrow == null && wide == null ? this : new Codes(this, shelf);
+    Codes offHeap(OffHeapCache offHeapCache) {
+        return narrow == null && wide == null ? this : new Codes(this, offHeapCache);
     }
 
     public static int blocks(int rows) {
@@ -78,11 +78,11 @@ public final class Codes {
         if (narrow != null) {
             return base + narrow[row];
         }
-        return wide != null ? wide[row] : getShelved(row);
+        return wide != null ? wide[row] : getOffHeap(row);
     }
 
-    private long getShelved(int row) {
-        return narrowShelved != null ? base + narrowShelved.get(row) : wideShelved.get(row);
+    private long getOffHeap(int row) {
+        return narrowOffHeap != null ? base + narrowOffHeap.get(row) : wideOffHeap.get(row);
     }
 
     public boolean isNull(int row) {

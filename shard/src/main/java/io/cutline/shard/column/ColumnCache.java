@@ -19,7 +19,7 @@ public final class ColumnCache {
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
-    private final Shelf shelf;
+    private final OffHeapCache offHeapCache;
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
     private final AtomicLong dictionaryRoomBytes;
@@ -34,7 +34,7 @@ public final class ColumnCache {
 
     /** @param budgetBytes of the heap. A quarter more than that again may be taken outside it */
     public ColumnCache(long budgetBytes) {
-        this.shelf = new Shelf(budgetBytes / 4 * 5);
+        this.offHeapCache = new OffHeapCache(budgetBytes / 4 * 5);
         this.budgetBytes = budgetBytes;
         this.dictionaryBudgetBytes = budgetBytes / 3 * 2;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
@@ -71,8 +71,8 @@ public final class ColumnCache {
         return budgetBytes;
     }
 
-    public long shelvedBytes() {
-        return shelf.bytes();
+    public long offHeapBytes() {
+        return offHeapCache.bytes();
     }
 
     /** What it takes of the heap. */
@@ -80,7 +80,7 @@ public final class ColumnCache {
         return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
     }
 
-    /** Projections take only what is free, and at most two thirds of the budget. Columns then go to the shelf in their favour. */
+    /** Projections take only what is free, and at most two thirds of the budget. Columns then go to the off-heap cache in their favour. */
     public long roomForProjections() {
         return Math.min(budgetBytes - bytes(), budgetBytes / 3 * 2 - projectionBytes.get());
     }
@@ -119,7 +119,7 @@ public final class ColumnCache {
         trimFrom(budgetBytes);
     }
 
-    /** Columns go to the shelf, and are dropped only if that is not enough, since to build one again takes far longer. */
+    /** Columns go to the off-heap cache, and are dropped only if that is not enough, since to build one again takes far longer. */
     private void trimFrom(long mostBytes) {
         if (bytes() <= mostBytes || !trimming.tryLock()) {
             return;
@@ -127,7 +127,7 @@ public final class ColumnCache {
         try {
             List<CachedColumn> order = leastWantedFirst();
             for (var next = order.iterator(); bytes() > mostBytes - budgetBytes / 16 && next.hasNext(); ) {
-                next.next().shelve(shelf);
+                next.next().moveOffHeap(offHeapCache);
             }
             if (bytes() > budgetBytes) {
                 for (var next = order.iterator(); bytes() > budgetBytes - budgetBytes / 16 && next.hasNext(); ) {

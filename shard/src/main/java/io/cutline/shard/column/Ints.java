@@ -2,26 +2,26 @@ package io.cutline.shard.column;
 
 import java.nio.IntBuffer;
 
-/** An array of ints, on the heap or on a {@link Shelf}. */
+/** An array of ints, on the heap or on a {@link OffHeapCache}. */
 final class Ints {
     private final int[] onHeap;
-    private final IntBuffer shelved;
+    private final IntBuffer offHeap;
 
     Ints(int[] onHeap) {
         this(onHeap, null);
     }
 
-    private Ints(int[] onHeap, IntBuffer shelved) {
+    private Ints(int[] onHeap, IntBuffer offHeap) {
         this.onHeap = onHeap;
-        this.shelved = shelved;
+        this.offHeap = offHeap;
     }
 
     int get(int at) {
-        return onHeap != null ? onHeap[at] : shelved.get(at);
+        return onHeap != null ? onHeap[at] : offHeap.get(at);
     }
 
     int length() {
-        return onHeap != null ? onHeap.length : shelved.capacity();
+        return onHeap != null ? onHeap.length : offHeap.capacity();
     }
 
     /** What it takes of the heap. */
@@ -30,7 +30,7 @@ final class Ints {
     }
 
     /** Only for an array that no longer changes. */
-    Ints shelved(Shelf shelf) {
-        return onHeap == null ? this : new Ints(null, shelf.put(onHeap));
+    Ints offHeap(OffHeapCache offHeapCache) {
+        return onHeap == null ? this : new Ints(null, offHeapCache.put(onHeap));
     }
 }

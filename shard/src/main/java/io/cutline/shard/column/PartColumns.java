@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.UUID;
 
-/** The cached columns of one tail or segment. A scan comes here for every part, so they are found by position. */
+/** The cached columns of one memtable or segment. A scan comes here for every part, so they are found by position. */
 public final class PartColumns {
     private final ColumnCache cache;
     private final ColumnSource source;

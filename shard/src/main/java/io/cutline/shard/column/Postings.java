@@ -29,18 +29,18 @@ public final class Postings {
         nextRows = new Ints(built.nextRows);
     }
 
-    private Postings(Postings onHeap, Shelf shelf) {
+    private Postings(Postings onHeap, OffHeapCache offHeapCache) {
         rows = onHeap.rows;
-        keys = onHeap.keys.shelved(shelf);
-        table = onHeap.table.shelved(shelf);
-        firstRows = onHeap.firstRows.shelved(shelf);
-        lengths = onHeap.lengths.shelved(shelf);
-        nextRows = onHeap.nextRows.shelved(shelf);
+        keys = onHeap.keys.offHeap(offHeapCache);
+        table = onHeap.table.offHeap(offHeapCache);
+        firstRows = onHeap.firstRows.offHeap(offHeapCache);
+        lengths = onHeap.lengths.offHeap(offHeapCache);
+        nextRows = onHeap.nextRows.offHeap(offHeapCache);
     }
 
     /** Only once its builder has stopped. */
-    Postings shelved(Shelf shelf) {
-        return new Postings(this, shelf);
+    Postings offHeap(OffHeapCache offHeapCache) {
+        return new Postings(this, offHeapCache);
     }
 
     /** The chains of some keys. {@code length} may count rows appended since. */

@@ -24,7 +24,7 @@ final class Json {
 
     private static final int KEYS_BETWEEN_COUNTS = 1024;
 
-    // The table of canonical names refuses collisions by a random seed, so copies could disagree.
+    // The table of canonical names refuses collisions by a random seed, so replicas could disagree.
     static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

@@ -17,11 +17,11 @@ import java.util.function.IntPredicate;
 import org.apache.lucene.util.BytesRef;
 
 /** A run of a shard's rows, in rising order of sequence number. Any thread may read it, unless a method says otherwise. */
-public abstract sealed class Part implements ColumnSource permits Segment, Tail {
+public abstract sealed class Part implements ColumnSource permits Segment, Memtable {
 
     private final int shard;
-    private final Supersessions supersessions = new Supersessions();
-    private final Endings endings = new Endings(supersessions);
+    private final EndVersions endVersions = new EndVersions();
+    private final EndVersionLog endings = new EndVersionLog(endVersions);
     private final PartColumns columns;
 
     private final MappingHistory history;
@@ -133,11 +133,11 @@ public abstract sealed class Part implements ColumnSource permits Segment, Tail 
         return true;
     }
 
-    public final Supersessions supersessions() {
-        return supersessions;
+    public final EndVersions endVersions() {
+        return endVersions;
     }
 
-    public final Endings endings() {
+    public final EndVersionLog endings() {
         return endings;
     }
 

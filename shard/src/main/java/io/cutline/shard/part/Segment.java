@@ -73,7 +73,7 @@ public final class Segment extends Part {
     public FixedBitSet needed(long floorSeqNo, long expiredThroughMillis) throws IOException {
         FixedBitSet needed = new FixedBitSet(entries());
         needed.set(0, entries());
-        supersessions().forEachThrough(floorSeqNo, (row, _) -> needed.clear(row));
+        endVersions().forEachThrough(floorSeqNo, (row, _) -> needed.clear(row));
         NumericDocValues deletedAt = DocValues.getNumeric(reader, SegmentLayout.DELETED_AT);
         while (deletedAt.nextDoc() != DocIdSetIterator.NO_MORE_DOCS && deletedAt.longValue() <= expiredThroughMillis) {
             needed.clear(deletedAt.docID());

@@ -1,5 +1,5 @@
 /**
- * What a shard is made of: Lucene segments, then in-memory tails, in sequence order.
+ * What a shard is made of: Lucene segments, then memtables, in sequence order.
  *
  * <p>A row is one version of a document, and never changes. A later write <em>supersedes</em> it, which is noted beside
  * the part. A reader at number {@code s} sees the rows with {@code seqNo <= s < supersededAt}, so one set of parts serves

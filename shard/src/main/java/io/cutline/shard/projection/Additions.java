@@ -6,7 +6,7 @@ import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
-import io.cutline.shard.part.Supersessions;
+import io.cutline.shard.part.EndVersions;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -19,7 +19,7 @@ final class Additions {
     private final Map<SharedField, Codes.Builder> codes = new HashMap<>();
     private final Map<SharedField, Texts> texts = new HashMap<>();
     private final Codes.Builder origins = new Codes.Builder(EXPECTED_ROWS, null);
-    private final Supersessions supersessions = new Supersessions();
+    private final EndVersions endVersions = new EndVersions();
     private final Postings.Builder postings;
     private long bytes;
 
@@ -35,8 +35,8 @@ final class Additions {
         return origins.size();
     }
 
-    Supersessions supersessions() {
-        return supersessions;
+    EndVersions endVersions() {
+        return endVersions;
     }
 
     /** False if a dictionary has no room for the row, and then nothing more may be added. */
@@ -65,7 +65,7 @@ final class Additions {
                 + texts.values().stream().mapToLong(Texts::bytes).sum()
                 + (long) Projection.TRACKING_BYTES_PER_ROW * size();
         Run.Keys keys = (wanted, _, rows, take) -> find(chains, wanted, rows, take);
-        return new Run(built, textsSoFar, rowOrigins, supersessions, keys);
+        return new Run(built, textsSoFar, rowOrigins, endVersions, keys);
     }
 
     /** As of the last snapshot. */

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
-/** Where the rows of each key lie, once rows are sorted by key and then by lane. */
+/** Where the rows of each key lie, once rows are sorted by key and then by partition. */
 final class KeyRanges implements Run.Keys {
     /** Codes are their own places if that takes no more places than this, or than there are rows. */
     private static final int SMALL_RANGE = 1 << 17;
@@ -15,20 +15,20 @@ final class KeyRanges implements Run.Keys {
     /** The distinct codes in order. Null if a code's place is its distance from the lowest. */
     private final long[] scattered;
 
-    private final int lanes;
+    private final int partitions;
     private final int[] starts;
 
-    /** Sorts rows with these codes, which come lane by lane, and writes where each goes. Rows with one code keep their order. */
-    KeyRanges(long[] codes, int[] laneEnds, int[] positions) {
-        lanes = laneEnds.length;
+    /** Sorts rows with these codes, which come partition by partition, and writes where each goes. Rows with one code keep their order. */
+    KeyRanges(long[] codes, int[] partitionEnds, int[] positions) {
+        partitions = partitionEnds.length;
         min = Arrays.stream(codes).min().orElse(0);
         max = Arrays.stream(codes).max().orElse(0);
         boolean close = Long.compareUnsigned(max - min, Math.max(SMALL_RANGE, codes.length)) < 0;
         scattered = close ? null : distinct(codes);
-        starts = new int[(close ? (int) (max - min) + 1 : scattered.length) * lanes + 1];
-        for (int lane = 0, row = 0; lane < lanes; lane++) {
-            for (; row < laneEnds[lane]; row++) {
-                positions[row] = placeOf(codes[row]) * lanes + lane;
+        starts = new int[(close ? (int) (max - min) + 1 : scattered.length) * partitions + 1];
+        for (int partition = 0, row = 0; partition < partitions; partition++) {
+            for (; row < partitionEnds[partition]; row++) {
+                positions[row] = placeOf(codes[row]) * partitions + partition;
                 starts[positions[row] + 1]++;
             }
         }
@@ -63,14 +63,14 @@ final class KeyRanges implements Run.Keys {
         return true;
     }
 
-    private boolean find(CodeSet wanted, int fromLane, int toLane, int[] rows, IntPredicate take) {
+    private boolean find(CodeSet wanted, int fromPartition, int toPartition, int[] rows, IntPredicate take) {
         // The look-ups have a loop of their own, so that their cache misses overlap.
         int[] bounds = new int[2 * wanted.size()];
         for (int i = 0; i < wanted.size(); i++) {
             int place = placeOf(wanted.get(i));
             if (place >= 0) {
-                bounds[2 * i] = starts[place * lanes + fromLane];
-                bounds[2 * i + 1] = starts[place * lanes + toLane];
+                bounds[2 * i] = starts[place * partitions + fromPartition];
+                bounds[2 * i + 1] = starts[place * partitions + toPartition];
             }
         }
         int count = 0;

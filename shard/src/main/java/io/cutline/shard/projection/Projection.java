@@ -15,7 +15,7 @@ import java.util.Set;
 
 /** Some columns of some shards, sorted by key at one moment and kept current from then on. Thread-safe. */
 final class Projection {
-    /** A row's entry in {@link RowsBySeqNo} and in {@link Supersessions}. */
+    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}. */
     static final int TRACKING_BYTES_PER_ROW = 12;
 
     /** It is worn once it has followed one write for this many sorted rows. */
@@ -26,7 +26,7 @@ final class Projection {
     /** What the shards had been written through when {@code added} was taken. */
     private record Followed(long[] seqNos, Run added, long writes, long bytes) {}
 
-    private record Past(long[] seqNos, Settled sorted, Settled added) {}
+    private record Past(long[] seqNos, LiveRows sorted, LiveRows added) {}
 
     private final Set<SharedField> fields;
     private final Run sorted;
@@ -48,7 +48,7 @@ final class Projection {
         this.fields = fields;
         this.sorted = sorted;
         applied = at;
-        asSorted = new Past(appliedSeqNos(), new Settled(sorted.origins().size()), new Settled(0));
+        asSorted = new Past(appliedSeqNos(), new LiveRows(sorted.origins().size()), new LiveRows(0));
         recent = asSorted;
         newest = asSorted;
         shards = members.stream().mapToInt(member -> member.settings().shard()).toArray();
@@ -59,9 +59,9 @@ final class Projection {
     }
 
     /** Empty if a shard cannot be read, if the key has no codes, or if there is no room. The key is among the fields. */
-    static Optional<Projection> build(Bundle bundle, SharedField key, Set<SharedField> fields, long roomBytes)
+    static Optional<Projection> build(ProjectionScope scope, SharedField key, Set<SharedField> fields, long roomBytes)
             throws IOException {
-        List<LiveShard> members = bundle.shards();
+        List<LiveShard> members = scope.shards();
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
         try {
@@ -72,7 +72,7 @@ final class Projection {
                 }
                 readers.add((PartsReader) reader);
             }
-            Sorter sorter = new Sorter(bundle, readers, key, roomBytes);
+            Sorter sorter = new Sorter(scope, readers, key, roomBytes);
             return sorter.sort(fields).map(run -> new Projection(members, at, key, fields, run, sorter));
         } finally {
             readers.forEach(PartsReader::close);
@@ -99,8 +99,8 @@ final class Projection {
         }
         Past lately = recent;
         Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
-        // Added rows are not kept by lane, so only its origin tells that one is of a lane that is not read.
-        Settled added = selection.hasEveryLane() ? past.added() : asSorted.added();
+        // Added rows are not kept by partition, so only its origin tells that one is of a partition that is not read.
+        LiveRows added = selection.hasEveryPartition() ? past.added() : asSorted.added();
         return List.of(new RunReader(known.added(), added, selection), new RunReader(sorted, past.sorted(), selection));
     }
 
@@ -120,8 +120,8 @@ final class Projection {
             recent = newest;
             newest = new Past(
                     followed.seqNos(),
-                    new Settled(sorted.origins().size(), sorted.supersessions().copyOfBits()),
-                    new Settled(additions.size(), additions.supersessions().copyOfBits()));
+                    new LiveRows(sorted.origins().size(), sorted.endVersions().copyOfBits()),
+                    new LiveRows(additions.size(), additions.endVersions().copyOfBits()));
         }
     }
 
@@ -166,9 +166,9 @@ final class Projection {
         RowsBySeqNo rows = rowsByMember.get(member);
         int ended = change.superseded() == Change.NO_ROW ? -1 : rows.find(change.superseded());
         if (ended >= sortedRows) {
-            additions.supersessions().mark(ended - sortedRows, change.seqNo());
+            additions.endVersions().mark(ended - sortedRows, change.seqNo());
         } else if (ended >= 0) {
-            sorted.supersessions().mark(ended, change.seqNo());
+            sorted.endVersions().mark(ended, change.seqNo());
         }
         if (!change.addsRow()) {
             return true;

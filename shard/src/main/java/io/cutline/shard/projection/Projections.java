@@ -35,7 +35,7 @@ public final class Projections {
 
     private static final int ROWS_ON_ANY_BUDGET = 3_400_000;
     private static final int MOST_ROWS = 16_000_000;
-    private static final int MOST_WISHES = 1024;
+    private static final int MOST_WARM_SET = 1024;
     private static final int BYTES_PER_VALUE = 5;
     private static final int TICKS_UNTIL_IDLE = 600;
     private static final int TICKS_AFTER_FAILURE = 30;
@@ -48,13 +48,13 @@ public final class Projections {
     /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
     private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
 
-    private record Subject(Bundle bundle, SharedField key) {}
+    private record Subject(ProjectionScope scope, SharedField key) {}
 
     private final ColumnCache cache;
     private final Executor helper;
     private final LongSupplier nanoTime;
-    private final Bundles bundles = new Bundles(MOST_BUNDLED_ROWS);
-    private final Map<Subject, Wish> wishes = new ConcurrentHashMap<>();
+    private final ProjectionScopes scopes = new ProjectionScopes(MOST_BUNDLED_ROWS);
+    private final Map<Subject, WarmColumn> warmSet = new ConcurrentHashMap<>();
     private final LongAdder scansServed = new LongAdder();
 
     /** @param helper runs short tasks, which need not wait for a build */
@@ -66,17 +66,17 @@ public final class Projections {
 
     /** Divides readers, which come group by group, into sets that one projection each could serve. */
     public List<Selection> select(List<ShardReader> readers) {
-        return bundles.select(readers);
+        return scopes.select(readers);
     }
 
     /** The runs of a projection with these fields, as the selected readers see them. Empty if there is none yet. */
     public List<RunReader> read(Selection selection, SharedField key, Set<SharedField> fields) {
-        Subject subject = new Subject(selection.bundle(), key);
-        Wish wish = wishes.get(subject);
-        if (wish == null && wishes.size() < MOST_WISHES) {
-            wish = wishes.computeIfAbsent(subject, Wish::new);
+        Subject subject = new Subject(selection.scope(), key);
+        WarmColumn warmColumn = warmSet.get(subject);
+        if (warmColumn == null && warmSet.size() < MOST_WARM_SET) {
+            warmColumn = warmSet.computeIfAbsent(subject, WarmColumn::new);
         }
-        return wish == null ? List.of() : wish.read(selection, fields);
+        return warmColumn == null ? List.of() : warmColumn.read(selection, fields);
     }
 
     /** Of one projection. */
@@ -90,12 +90,12 @@ public final class Projections {
 
     /** Follows, builds and drops. About once a second, on one thread at a time. */
     public void maintain(Collection<? extends LiveShard> open) {
-        bundles.update(open);
-        wishes.values().removeIf(wish -> !wish.maintain());
+        scopes.update(open);
+        warmSet.values().removeIf(warmColumn -> !warmColumn.maintain());
     }
 
     /** What scans have asked of one subject, and the projections that they were given for it. */
-    private final class Wish {
+    private final class WarmColumn {
         private final Subject subject;
         private final Map<SharedField, Long> askedAtTick = new ConcurrentHashMap<>();
         private final AtomicLong scansSinceBuild = new AtomicLong();
@@ -109,7 +109,7 @@ public final class Projections {
         private long nextBuildTick;
         private long chargedBytes;
 
-        Wish(Subject subject) {
+        WarmColumn(Subject subject) {
             this.subject = subject;
         }
 
@@ -154,7 +154,7 @@ public final class Projections {
         boolean maintain() {
             askedAtTick.values().removeIf(tick -> cache.tick() - tick > TICKS_UNTIL_IDLE);
             Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
-            if (!fields.contains(subject.key()) || !bundles.isCurrent(subject.bundle())) {
+            if (!fields.contains(subject.key()) || !scopes.isCurrent(subject.scope())) {
                 keep(List.of());
                 return false;
             }
@@ -185,7 +185,7 @@ public final class Projections {
         }
 
         private boolean isAffordable(Set<SharedField> fields, Optional<Projection> current) {
-            long rows = subject.bundle().rows();
+            long rows = subject.scope().rows();
             long bytes = current.map(Projection::bytes)
                     .orElse(rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size()));
             return rows <= mostRows()
@@ -198,7 +198,7 @@ public final class Projections {
             scansSinceBuild.set(0);
             Optional<Projection> built = Optional.empty();
             try {
-                built = Projection.build(subject.bundle(), subject.key(), fields, cache.roomForProjections());
+                built = Projection.build(subject.scope(), subject.key(), fields, cache.roomForProjections());
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Could not build a projection by {}", subject.key().column(), e);
             }

@@ -3,7 +3,7 @@ package io.cutline.shard.projection;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.part.Supersessions;
+import io.cutline.shard.part.EndVersions;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -17,11 +17,11 @@ record Run(
         Map<SharedField, Codes> codes,
         Map<SharedField, Texts> texts,
         Codes origins,
-        Supersessions supersessions,
+        EndVersions endVersions,
         Keys keys) {
 
     interface Keys {
-        /** As {@link RunReader#find}. Only the run of additions may give rows of other lanes. */
-        boolean find(CodeSet wanted, BitSet lanes, int[] rows, IntPredicate take);
+        /** As {@link RunReader#find}. Only the run of additions may give rows of other partitions. */
+        boolean find(CodeSet wanted, BitSet partitions, int[] rows, IntPredicate take);
     }
 }

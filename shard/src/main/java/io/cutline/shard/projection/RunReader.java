@@ -4,23 +4,23 @@ import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
-import io.cutline.shard.part.Supersessions;
+import io.cutline.shard.part.EndVersions;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /** One run of a projection, as some readers see it. Its rows come in no useful order. For one thread. */
 public final class RunReader implements RowValues {
     private final Run run;
-    private final Settled settled;
+    private final LiveRows settled;
     private final long[] seqNos;
-    private final BitSet lanes;
+    private final BitSet partitions;
     private final Origins origins;
 
-    RunReader(Run run, Settled settled, Selection selection) {
+    RunReader(Run run, LiveRows settled, Selection selection) {
         this.settled = settled;
         this.run = run;
         this.seqNos = selection.seqNos();
-        this.lanes = selection.lanes();
+        this.partitions = selection.partitions();
         this.origins = Origins.among(seqNos.length);
     }
 
@@ -29,12 +29,12 @@ public final class RunReader implements RowValues {
      * They may not be visible. Stops, and gives false, once {@code take} has.
      */
     public boolean find(CodeSet keys, int[] rows, IntPredicate take) {
-        return run.keys().find(keys, lanes, rows, take);
+        return run.keys().find(keys, partitions, rows, take);
     }
 
     /** Keeps, in place, the rows that the readers see, and counts them. */
     public int keepVisible(int[] rows, int count) {
-        Supersessions ends = run.supersessions();
+        EndVersions ends = run.endVersions();
         int kept = 0;
         for (int i = 0; i < count; i++) {
             int row = rows[i];
@@ -50,7 +50,7 @@ public final class RunReader implements RowValues {
     private boolean isVisible(int row) {
         long origin = run.origins().get(row);
         long readAt = seqNos[origins.member(origin)];
-        return origins.seqNo(origin) <= readAt && run.supersessions().isVisible(row, readAt);
+        return origins.seqNo(origin) <= readAt && run.endVersions().isVisible(row, readAt);
     }
 
     @Override

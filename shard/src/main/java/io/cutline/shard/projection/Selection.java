@@ -11,40 +11,40 @@ public final class Selection {
     /** In place of the number of a shard that is not read. No row is visible at it. */
     static final long UNREAD = Long.MIN_VALUE;
 
-    private final Bundle bundle;
+    private final ProjectionScope scope;
     private final List<ShardReader> readers = new ArrayList<>();
-    private final BitSet lanes = new BitSet();
+    private final BitSet partitions = new BitSet();
     private final long[] seqNos;
 
-    Selection(Bundle bundle) {
-        this.bundle = bundle;
-        seqNos = new long[bundle.shards().size()];
+    Selection(ProjectionScope scope) {
+        this.scope = scope;
+        seqNos = new long[scope.shards().size()];
         Arrays.fill(seqNos, UNREAD);
     }
 
-    void add(int lane, List<ShardReader> group) {
-        int member = bundle.firstMember(lane);
+    void add(int partition, List<ShardReader> group) {
+        int member = scope.firstMember(partition);
         for (ShardReader reader : group) {
             seqNos[member++] = reader.seqNo();
         }
         readers.addAll(group);
-        lanes.set(lane);
+        partitions.set(partition);
     }
 
     public List<ShardReader> readers() {
         return readers;
     }
 
-    Bundle bundle() {
-        return bundle;
+    ProjectionScope scope() {
+        return scope;
     }
 
-    BitSet lanes() {
-        return lanes;
+    BitSet partitions() {
+        return partitions;
     }
 
-    boolean hasEveryLane() {
-        return lanes.cardinality() == bundle.lanes().size();
+    boolean hasEveryPartition() {
+        return partitions.cardinality() == scope.partitions().size();
     }
 
     /** By member. */

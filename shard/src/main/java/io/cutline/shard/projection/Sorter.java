@@ -4,9 +4,9 @@ import io.cutline.core.data.Batch;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
+import io.cutline.shard.part.EndVersions;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
-import io.cutline.shard.part.Supersessions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +28,7 @@ final class Sorter {
     /** The rows of one part that are copied. Counting through all parts, the first of them is {@code first}. */
     private record Share(int member, Part part, int[] rows, int first) {}
 
-    private final Bundle bundle;
+    private final ProjectionScope scope;
     private final List<PartsReader> readers;
     private final SharedField key;
     private final long roomBytes;
@@ -41,8 +41,8 @@ final class Sorter {
 
     private long bytes;
 
-    Sorter(Bundle bundle, List<PartsReader> readers, SharedField key, long roomBytes) {
-        this.bundle = bundle;
+    Sorter(ProjectionScope scope, List<PartsReader> readers, SharedField key, long roomBytes) {
+        this.scope = scope;
         this.readers = readers;
         this.key = key;
         this.roomBytes = roomBytes;
@@ -59,7 +59,7 @@ final class Sorter {
         if (copyCodes(key) == null) {
             return Optional.empty();
         }
-        KeyRanges ranges = new KeyRanges(values, laneEnds(), positions);
+        KeyRanges ranges = new KeyRanges(values, partitionEnds(), positions);
         Codes origins = copyOrigins();
         bytes = ranges.bytes() + origins.bytes() + (long) Projection.TRACKING_BYTES_PER_ROW * size;
         Map<SharedField, Codes> codes = new HashMap<>();
@@ -75,7 +75,7 @@ final class Sorter {
         }
         return bytes > roomBytes || !codes.containsKey(key)
                 ? Optional.empty()
-                : Optional.of(new Run(codes, texts, origins, new Supersessions(), ranges));
+                : Optional.of(new Run(codes, texts, origins, new EndVersions(), ranges));
     }
 
     List<RowsBySeqNo> rowsByMember() {
@@ -100,7 +100,7 @@ final class Sorter {
                 }
                 int[] rows =
                         IntStream.range(0, end).filter(row -> !keys.isNull(row)).toArray();
-                int count = part.supersessions().keepVisible(rows, rows.length, seqNo);
+                int count = part.endVersions().keepVisible(rows, rows.length, seqNo);
                 if (count > 0) {
                     shares.add(new Share(member, part, Arrays.copyOf(rows, count), size));
                     size += count;
@@ -110,10 +110,10 @@ final class Sorter {
         return true;
     }
 
-    /** For each lane, how many rows it and the lanes before it have. */
-    private int[] laneEnds() {
-        return IntStream.rangeClosed(1, bundle.lanes().size())
-                .map(bundle::firstMember)
+    /** For each partition, how many rows it and the partitions before it have. */
+    private int[] partitionEnds() {
+        return IntStream.rangeClosed(1, scope.partitions().size())
+                .map(scope::firstMember)
                 .map(end -> shares.stream()
                         .filter(share -> share.member() < end)
                         .mapToInt(share -> share.rows().length)

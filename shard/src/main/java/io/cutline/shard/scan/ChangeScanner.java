@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 
 /**
  * Runs a scan of {@link ScanSpec#changes}. The rows that vanished have lower numbers than those that appeared, so it resumes
- * on another copy as any scan does. A row that did both is left out.
+ * on another replica as any scan does. A row that did both is left out.
  */
 public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) implements Scanner {
     @Override
@@ -90,7 +90,7 @@ public record ChangeScanner(List<SharedField> output, ScanSpec.Since since) impl
             int from = part.rowsThrough(afterSeqNo);
             if (from < part.rows()) {
                 int[] rows = IntStream.range(from, part.rowsThrough(now)).toArray();
-                add(part, rows, part.supersessions().keepVisible(rows, rows.length, now), 1);
+                add(part, rows, part.endVersions().keepVisible(rows, rows.length, now), 1);
             }
         }
 

@@ -3,12 +3,12 @@ package io.cutline.shard.scan;
 import io.cutline.core.memory.MemoryAccount;
 
 /** One conjunct of a filter, on one column. It never fails, so it may be tested on any row, visible or not. */
-sealed interface Condition permits CodeCondition, Sifted, HasWords {
+sealed interface Condition permits CodeCondition, InBloomFilter, HasWords {
     /** Null if no row of the slice can pass. The test charges {@code memory} for any text that it reads. */
     RowTest bind(Slice slice, MemoryAccount memory);
 
     /** Whether it admits a set of values, whose postings can therefore give its rows. */
     default boolean isList() {
-        return this instanceof Sifted || (this instanceof InList list && !list.negated());
+        return this instanceof InBloomFilter || (this instanceof InList list && !list.negated());
     }
 }

@@ -31,7 +31,9 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
             conditions.add(new InList(
                     fields.apply(terms.column()), new WantedCodes(terms.values(), terms.givesPlaces()), false));
         }
-        spec.sieves().forEach(sieve -> conditions.add(new Sifted(fields.apply(sieve.column()), sieve.filter())));
+        spec.bloomPredicates()
+                .forEach(bloomPredicate -> conditions.add(
+                        new InBloomFilter(fields.apply(bloomPredicate.column()), bloomPredicate.filter())));
         for (Expr conjunct : Exprs.conjuncts(spec.filter())) {
             new Recogniser(fields)
                     .condition(conjunct, false)
@@ -66,7 +68,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
             case InRange _ -> -2;
             case HasWords _ -> -1;
             case InList list when !list.negated() -> list.values().size();
-            case Sifted _ -> Integer.MAX_VALUE;
+            case InBloomFilter _ -> Integer.MAX_VALUE;
             case InList _, IsNull _ -> Long.MAX_VALUE;
         };
     }

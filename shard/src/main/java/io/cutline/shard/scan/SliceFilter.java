@@ -121,6 +121,6 @@ final class SliceFilter {
                 kept = tests[i].keep(rows, kept);
             }
         }
-        return kept == 0 ? 0 : slice.part().supersessions().keepVisible(rows, kept, slice.seqNo());
+        return kept == 0 ? 0 : slice.part().endVersions().keepVisible(rows, kept, slice.seqNo());
     }
 }

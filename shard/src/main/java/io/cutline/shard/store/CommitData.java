@@ -9,7 +9,7 @@ import java.util.Set;
  *
  * @param floorSeqNo no merge in the commit left out a row that a reader at this number sees
  * @param sideTable as {@link SideTable} encodes it, against {@code sideTableFloor}
- * @param wishes the columns that scans were asking for
+ * @param warmSet the columns that scans were asking for
  * @param mappingHistory as {@link MappingHistory} encodes it
  */
 record CommitData(
@@ -17,7 +17,7 @@ record CommitData(
         long floorSeqNo,
         long sideTableFloor,
         String sideTable,
-        String wishes,
+        String warmSet,
         String mappingHistory) {
     static final CommitData EMPTY = new CommitData(Progress.START, -1, -1, "", "", "");
 
@@ -55,7 +55,7 @@ record CommitData(
                         "side_table",
                         sideTable,
                         "wishes",
-                        wishes,
+                        warmSet,
                         "mapping_history",
                         mappingHistory)
                 .entrySet();

@@ -14,10 +14,10 @@ import io.cutline.shard.part.Newest;
 import java.io.IOException;
 import java.util.Optional;
 
-/** Applies the writes of one log entry to a view's open tail. A write is checked in full before it changes anything. */
+/** Applies the writes of one log entry to a view's open memtable. A write is checked in full before it changes anything. */
 final class EntryApplier {
     /**
-     * A tail is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
+     * A memtable is flushed only between entries, and a tiny update writes its whole document anew. Past this, the rest of an
      * entry's updates are refused. It is the same on every node, whatever its heap, since all copies must refuse alike.
      */
     private static final long MOST_REWRITTEN_BYTES = 12 << 20;
@@ -101,7 +101,7 @@ final class EntryApplier {
             return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
         }
         Version version = supersede(old, -1);
-        view.openTail()
+        view.openMemtable()
                 .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
         link(old, null);
         return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
@@ -115,7 +115,7 @@ final class EntryApplier {
         boolean replaces = old instanceof Newest.Row;
         Version version = supersede(old, replaces ? 0 : 1);
         Document document = new Document(id, version, source, values);
-        view.openTail().add(document, parser.mapping());
+        view.openMemtable().add(document, parser.mapping());
         link(old, document);
         return new WriteResult.Applied(replaces ? WriteResult.Effect.UPDATED : WriteResult.Effect.CREATED, version);
     }

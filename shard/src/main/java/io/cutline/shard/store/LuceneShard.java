@@ -6,7 +6,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
-import io.cutline.shard.column.Wishes;
+import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
@@ -28,14 +28,14 @@ import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One copy of a shard. It decides when to flush and merge, and after any failure it refuses all further work. */
+/** One replica of a shard. It decides when to flush and merge, and after any failure it refuses all further work. */
 final class LuceneShard implements Shard, LiveShard {
     private static final Logger LOG = LoggerFactory.getLogger(LuceneShard.class);
     /** Two, so that small merges go on beside a long one. */
     private static final int MERGES_AT_ONCE = 2;
 
     private final ShardStore.Settings settings;
-    private final Workshop workshop;
+    private final SharedResources workshop;
     private final Consumer<IOException> onFailure;
     private final SegmentWriter writer;
     private final ShardState state;
@@ -43,14 +43,18 @@ final class LuceneShard implements Shard, LiveShard {
     private final Upkeep upkeep;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
-    private final AtomicLong chargedTailBytes = new AtomicLong();
+    private final AtomicLong chargedMemtableBytes = new AtomicLong();
     /** Why the shard does no more work: it failed, or was closed. */
     private final AtomicReference<IOException> stopped = new AtomicReference<>();
 
     private volatile long flushDueNanos;
     private volatile boolean closed;
 
-    LuceneShard(SegmentWriter writer, ShardStore.Settings settings, Workshop workshop, Consumer<IOException> onFailure)
+    LuceneShard(
+            SegmentWriter writer,
+            ShardStore.Settings settings,
+            SharedResources workshop,
+            Consumer<IOException> onFailure)
             throws IOException {
         this.writer = writer;
         this.settings = settings;
@@ -72,14 +76,14 @@ final class LuceneShard implements Shard, LiveShard {
         retention = new Retention(commit.floorSeqNo(), now);
         upkeep = new Upkeep(state, writer, retention, segments);
         // Shards that open together should not flush together ever after.
-        flushDueNanos = now + workshop.limits().tailAge().toNanos() / 64 * (1 + settings.shard() % 64);
+        flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 64 * (1 + settings.shard() % 64);
     }
 
     @Override
     public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         List<WriteResult> results = new ArrayList<>(writes.size());
         orFail(() -> results.addAll(state.apply(stamp, mapping, writes)));
-        switch (workshop.tails().pressureOn(chargeTails())) {
+        switch (workshop.memtables().pressureOn(chargeMemtables())) {
             case NONE -> {}
             case FLUSH_SOON -> queueFlush();
             case FLUSH_NOW -> orFail(this::flush);
@@ -166,7 +170,7 @@ final class LuceneShard implements Shard, LiveShard {
         closed = true;
         stopped.compareAndSet(null, new IOException("it is closed"));
         state.close();
-        chargeTails();
+        chargeMemtables();
         try {
             upkeep.close();
         } catch (IOException e) {
@@ -191,13 +195,13 @@ final class LuceneShard implements Shard, LiveShard {
 
     /** Builds, in the background, the columns that were in use at the last commit. Called once. */
     void warmUp() {
-        if (!writer.openedAt().wishes().isEmpty()) {
+        if (!writer.openedAt().warmSet().isEmpty()) {
             inBackground(workshop.background()::merge, this::warm, () -> {});
         }
     }
 
     private void warm() {
-        Wishes.renew(workshop.cache(), settings.index(), writer.openedAt().wishes());
+        WarmSet.renew(workshop.cache(), settings.index(), writer.openedAt().warmSet());
         state.acquire().ifPresent(view -> {
             try {
                 view.segments().forEach(segment -> segment.columns().warm(settings.index()));
@@ -212,7 +216,8 @@ final class LuceneShard implements Shard, LiveShard {
         writer.damage().ifPresent(damage -> workshop.background().flush(() -> stop(damage)));
         long now = workshop.nanoTime().getAsLong();
         retention.advance(maxSeqNo(), now);
-        if (now - flushDueNanos >= 0 || workshop.tails().pressureOn(state.tailBytes()) != TailMemory.Pressure.NONE) {
+        if (now - flushDueNanos >= 0
+                || workshop.memtables().pressureOn(state.memtableBytes()) != MemtableMemory.Pressure.NONE) {
             queueFlush();
         }
     }
@@ -229,9 +234,9 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     private void afterFlush() {
-        flushDueNanos =
-                workshop.nanoTime().getAsLong() + workshop.limits().tailAge().toNanos();
-        chargeTails();
+        flushDueNanos = workshop.nanoTime().getAsLong()
+                + workshop.limits().memtableAge().toNanos();
+        chargeMemtables();
         if (mergeSlots.tryAcquire()) {
             inBackground(workshop.background()::merge, this::mergeWhileDue, mergeSlots::release);
         }
@@ -244,9 +249,9 @@ final class LuceneShard implements Shard, LiveShard {
         }
     }
 
-    private long chargeTails() {
-        long bytes = stopped.get() != null ? 0 : state.tailBytes();
-        workshop.tails().resize(chargedTailBytes.getAndSet(bytes), bytes);
+    private long chargeMemtables() {
+        long bytes = stopped.get() != null ? 0 : state.memtableBytes();
+        workshop.memtables().resize(chargedMemtableBytes.getAndSet(bytes), bytes);
         return bytes;
     }
 
@@ -262,7 +267,7 @@ final class LuceneShard implements Shard, LiveShard {
         });
     }
 
-    /** Work that stops halfway leaves Lucene and the tails out of step, so only reopening the last commit is safe. */
+    /** Work that stops halfway leaves Lucene and the memtables out of step, so only reopening the last commit is safe. */
     private void orFail(IORunnable work) throws IOException {
         requireWorking();
         try {

@@ -27,9 +27,9 @@ import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 
-/** A node's shards, each a Lucene index behind an in-memory tail. */
+/** A node's shards, each a Lucene index behind an memtable. */
 public final class LuceneShardStore implements ShardStore {
-    private final Workshop workshop;
+    private final SharedResources workshop;
     private final IOFunction<Path, Directory> disk;
     private final Background background;
     private final Projections projections;
@@ -48,8 +48,8 @@ public final class LuceneShardStore implements ShardStore {
     }
 
     LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
-        this.workshop = new Workshop(
-                limits, new ColumnCache(limits.columnBytes()), new TailMemory(limits), nanoTime, background);
+        this.workshop = new SharedResources(
+                limits, new ColumnCache(limits.columnBytes()), new MemtableMemory(limits), nanoTime, background);
         this.projections = new Projections(workshop.cache(), background::flush, nanoTime);
         this.disk = disk;
         this.background = background;
@@ -125,8 +125,8 @@ public final class LuceneShardStore implements ShardStore {
     }
 
     /** What of them has left the heap for native memory. */
-    public long shelvedBytes() {
-        return workshop.cache().shelvedBytes();
+    public long offHeapBytes() {
+        return workshop.cache().offHeapBytes();
     }
 
     /** How often a group of shards has been read from a projection. */

@@ -3,7 +3,7 @@ package io.cutline.shard.store;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 
-/** Where a shard stands between two log entries. Copies that applied the same entries stand at the same place. */
+/** Where a shard stands between two log entries. Replicas that applied the same entries stand at the same place. */
 record Progress(long logIndex, long maxSeqNo, long documents, LogClock clock) {
     static final Progress START = new Progress(-1, -1, 0, new LogClock(0, 0));
 

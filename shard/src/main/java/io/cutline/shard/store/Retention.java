@@ -9,7 +9,7 @@ import java.util.Map;
 /** Decides a shard's floor: the lowest number that a reader may open at. It only rises. */
 final class Retention {
     private static final Duration HISTORY = Duration.ofSeconds(10);
-    /** Holders need time to hear that a copy is back, and to lease from it again. */
+    /** Holders need time to hear that a replica is back, and to lease from it again. */
     private static final Duration GRACE_AFTER_OPENING = Duration.ofSeconds(60);
 
     /** A number that must stay readable until a time. */

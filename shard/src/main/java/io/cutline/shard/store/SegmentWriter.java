@@ -4,11 +4,11 @@ import io.cutline.core.expr.value.Words;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Wishes;
+import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.part.MappingHistory;
+import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import io.cutline.shard.part.SegmentLayout;
-import io.cutline.shard.part.Tail;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ final class SegmentWriter implements Closeable {
     private IndexWriterConfig config() {
         return new IndexWriterConfig(Words.ANALYZER)
                 .setIndexSort(SegmentLayout.ORDER)
-                // A tail becomes exactly one segment, so that segments never overlap in sequence.
+                // A memtable becomes exactly one segment, so that segments never overlap in sequence.
                 .setRAMBufferSizeMB(1024)
                 .setCommitOnClose(false)
                 .setUseCompoundFile(true)
@@ -93,12 +93,12 @@ final class SegmentWriter implements Closeable {
         return history;
     }
 
-    String wishes() {
-        return Wishes.of(cache, settings.index());
+    String warmSet() {
+        return WarmSet.of(cache, settings.index());
     }
 
-    void add(Tail tail) throws IOException {
-        for (var entries = tail.toLucene(); entries.hasNext(); ) {
+    void add(Memtable memtable) throws IOException {
+        for (var entries = memtable.toLucene(); entries.hasNext(); ) {
             writer.addDocument(entries.next());
         }
     }

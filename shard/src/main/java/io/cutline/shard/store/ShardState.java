@@ -9,10 +9,10 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.document.DocumentParser;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.MappingHistory;
+import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.Segment;
-import io.cutline.shard.part.Tail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +36,8 @@ final class ShardState {
     private volatile Change lastChange;
     private volatile boolean closed;
 
-    /** Tails that take no more writes, and where the shard stood after the last of them. */
-    record Frozen(List<Tail> tails, Progress progress) {}
+    /** Memtables that take no more writes, and where the shard stood after the last of them. */
+    record Frozen(List<Memtable> memtables, Progress progress) {}
 
     ShardState(
             int shard,
@@ -49,7 +49,7 @@ final class ShardState {
         this.shard = shard;
         this.cache = cache;
         this.history = history;
-        this.view = new View(lucene, segments, List.of(new Tail(cache, shard, history)));
+        this.view = new View(lucene, segments, List.of(new Memtable(cache, shard, history)));
         this.progress = progress;
         this.lastChange = Change.through(progress.maxSeqNo());
     }
@@ -62,10 +62,10 @@ final class ShardState {
         return progress;
     }
 
-    long tailBytes() {
+    long memtableBytes() {
         long bytes = 0;
-        for (Tail tail : view.tails()) {
-            bytes += tail.bytes();
+        for (Memtable memtable : view.memtables()) {
+            bytes += memtable.bytes();
         }
         return bytes;
     }
@@ -119,24 +119,24 @@ final class ShardState {
 
     synchronized Frozen freeze() throws IOException {
         requireOpen();
-        if (view.openTail().bytes() > 0) {
-            List<Tail> tails = new ArrayList<>(view.tails());
-            tails.add(new Tail(cache, shard, history));
-            view = new View(view.lucene(), view.segments(), List.copyOf(tails));
+        if (view.openMemtable().bytes() > 0) {
+            List<Memtable> memtables = new ArrayList<>(view.memtables());
+            memtables.add(new Memtable(cache, shard, history));
+            view = new View(view.lucene(), view.segments(), List.copyOf(memtables));
         }
-        return new Frozen(view.frozenTails(), progress);
+        return new Frozen(view.frozenMemtables(), progress);
     }
 
     /**
-     * Serves these segments in place of the old ones and the frozen tails. Readers of the old view miss later
-     * supersessions, which are all above their numbers.
+     * Serves these segments in place of the old ones and the frozen memtables. Readers of the old view miss later
+     * end versions, which are all above their numbers.
      *
      * @return the old view, for the caller to release
      */
     synchronized View publish(DirectoryReader lucene, List<Segment> segments) throws IOException {
         requireOpen();
         View old = view;
-        View next = new View(lucene, segments, List.of(old.openTail()));
+        View next = new View(lucene, segments, List.of(old.openMemtable()));
         List<Part> leaving = old.parts().stream()
                 .filter(part -> !next.parts().contains(part))
                 .toList();
@@ -153,7 +153,7 @@ final class ShardState {
     synchronized void close() {
         if (!closed) {
             closed = true;
-            view.tails().forEach(part -> part.columns().release());
+            view.memtables().forEach(part -> part.columns().release());
             view.release();
         }
     }

@@ -9,7 +9,7 @@ import java.util.List;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 
-/** Moves supersessions to new segments, from the parts that they replace or from a commit. Rows are known by sequence number. */
+/** Moves end versions to new segments, from the parts that they replace or from a commit. Rows are known by sequence number. */
 final class SideTable {
     private final List<Segment> targets;
     private int segment;
@@ -23,16 +23,16 @@ final class SideTable {
     static void carry(List<? extends Part> from, List<Segment> to) {
         SideTable table = new SideTable(to);
         for (Part part : from) {
-            part.supersessions().forEachThrough(Long.MAX_VALUE, (row, at) -> table.mark(part.seqNo(row), at));
+            part.endVersions().forEachThrough(Long.MAX_VALUE, (row, at) -> table.mark(part.seqNo(row), at));
         }
     }
 
-    /** The supersessions up to {@code maxSeqNo}. Those at or below the floor all read alike, so they take a byte or two. */
+    /** The end versions up to {@code maxSeqNo}. Those at or below the floor all read alike, so they take a byte or two. */
     static String encode(List<Segment> segments, long floorSeqNo, long maxSeqNo) {
         ByteBuffersDataOutput out = new ByteBuffersDataOutput();
         long[] previous = {0};
         for (Segment segment : segments) {
-            segment.supersessions().forEachThrough(maxSeqNo, (row, at) -> {
+            segment.endVersions().forEachThrough(maxSeqNo, (row, at) -> {
                 write(out, segment.seqNo(row) - previous[0], at - floorSeqNo);
                 previous[0] = segment.seqNo(row);
             });

@@ -1,7 +1,7 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
-import io.cutline.shard.part.Tail;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -30,10 +30,10 @@ final class Upkeep {
 
     synchronized void flush() throws IOException {
         ShardState.Frozen frozen = state.freeze();
-        for (Tail tail : frozen.tails()) {
-            writer.add(tail);
+        for (Memtable memtable : frozen.memtables()) {
+            writer.add(memtable);
         }
-        if (!frozen.tails().isEmpty()) {
+        if (!frozen.memtables().isEmpty()) {
             publish();
         }
         flushed = frozen.progress();
@@ -68,7 +68,7 @@ final class Upkeep {
         long tableFloor = floorOf(progress);
         String table = SideTable.encode(served, tableFloor, progress.maxSeqNo());
         String history = writer.history().encode(progress.maxSeqNo());
-        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.wishes(), history));
+        writer.commit(() -> new CommitData(progress, floorOf(progress), tableFloor, table, writer.warmSet(), history));
         committed = progress;
     }
 
@@ -90,7 +90,7 @@ final class Upkeep {
             IOUtils.closeWhileHandlingException(lucene);
             throw e;
         }
-        old.frozenTails().forEach(tail -> tail.columns().release());
+        old.frozenMemtables().forEach(memtable -> memtable.columns().release());
         old.release();
     }
 }

@@ -1,9 +1,9 @@
 package io.cutline.shard.store;
 
+import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Newest;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.Segment;
-import io.cutline.shard.part.Tail;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -11,22 +11,22 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.util.BytesRef;
 
-/** The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last tail. */
-record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, List<Part> parts) {
-    View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails) {
+/** The parts of a shard, oldest first, which last while {@code lucene} has a reference. Writes go to the last memtable. */
+record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables, List<Part> parts) {
+    View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memtables) {
         this(
                 lucene,
                 segments,
-                tails,
-                Stream.<Part>concat(segments.stream(), tails.stream()).toList());
+                memtables,
+                Stream.<Part>concat(segments.stream(), memtables.stream()).toList());
     }
 
-    List<Tail> frozenTails() {
-        return tails.subList(0, tails.size() - 1);
+    List<Memtable> frozenMemtables() {
+        return memtables.subList(0, memtables.size() - 1);
     }
 
-    Tail openTail() {
-        return tails.getLast();
+    Memtable openMemtable() {
+        return memtables.getLast();
     }
 
     /** The last write to an id, or null if there was none or it is a forgotten delete. */
@@ -37,7 +37,7 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Tail> tails, Li
                 case null -> {}
                 // A lease can keep a deleted row for longer than its tombstone.
                 case Newest.Row row -> {
-                    return part.supersessions().isVisible(row.row(), now.maxSeqNo()) ? row : null;
+                    return part.endVersions().isVisible(row.row(), now.maxSeqNo()) ? row : null;
                 }
                 case Newest.Tombstone tombstone -> {
                     return tombstone.deletedAtMillis() > now.expiredThroughMillis() ? tombstone : null;

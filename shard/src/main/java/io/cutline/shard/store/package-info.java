@@ -1,5 +1,5 @@
 /**
- * The life of a shard: applying writes to a tail, flushing tails to Lucene, merging, committing, and how far back a reader
+ * The life of a shard: applying writes to a memtable, flushing memtables to Lucene, merging, committing, and how far back a reader
  * may go.
  *
  * <p>Lucene is never told to delete. A merge leaves out the rows superseded at or below the <em>floor</em>, and no reader

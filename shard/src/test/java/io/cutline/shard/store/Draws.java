@@ -89,7 +89,9 @@ final class Draws {
                 COLUMNS,
                 Exprs.and(conjuncts),
                 terms,
-                Stream.generate(this::sieve).limit(random.nextInt(4) / 3).toList(),
+                Stream.generate(this::bloomPredicate)
+                        .limit(random.nextInt(4) / 3)
+                        .toList(),
                 IntStream.range(0, COLUMNS.size()).boxed().toList(),
                 Optional.empty());
     }
@@ -147,11 +149,11 @@ final class Draws {
         };
     }
 
-    private ScanSpec.Sieve sieve() {
+    private ScanSpec.BloomPredicate bloomPredicate() {
         ScanSpec.Terms terms = terms();
         BloomFilter filter = new BloomFilter(terms.values().size());
         filter.addAll(terms.values());
-        return new ScanSpec.Sieve(terms.column(), filter);
+        return new ScanSpec.BloomPredicate(terms.column(), filter);
     }
 
     private ScanSpec.Terms terms() {

@@ -71,9 +71,10 @@ final class NodeBenchmark {
     private long clockMillis = NOW_MILLIS;
     private long storeNanos;
 
-    private NodeBenchmark(int keys, Duration tailAge) {
+    private NodeBenchmark(int keys, Duration memtableAge) {
         Limits usual = Limits.forHeap(Runtime.getRuntime().maxMemory());
-        Limits limits = new Limits(usual.columnBytes(), usual.allTailsBytes(), usual.oneTailBytes(), tailAge);
+        Limits limits =
+                new Limits(usual.columnBytes(), usual.allMemtablesBytes(), usual.oneMemtableBytes(), memtableAge);
         this.store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
         this.keys = keys;
     }

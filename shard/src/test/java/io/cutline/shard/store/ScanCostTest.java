@@ -194,11 +194,11 @@ class ScanCostTest {
             ScanSpec spec = new ScanSpec(OneShard.COLUMNS, seven, List.of(), List.of(2));
 
             assertThat(one.rows(spec, ROWS - 1)).hasSize(1);
-            long shelved = one.store.shelvedBytes();
+            long offHeap = one.store.offHeapBytes();
             assertThat(one.rows(spec, ROWS - 1)).hasSize(1);
 
-            assertThat(shelved).isGreaterThan(budget);
-            assertThat(one.store.shelvedBytes()).as("nothing is built again").isLessThanOrEqualTo(shelved);
+            assertThat(offHeap).isGreaterThan(budget);
+            assertThat(one.store.offHeapBytes()).as("nothing is built again").isLessThanOrEqualTo(offHeap);
             assertThat(one.store.cachedBytes()).isBetween(1L, budget);
         }
     }
@@ -234,7 +234,7 @@ class ScanCostTest {
         }
     }
 
-    /** Two segments and a tail. */
+    /** Two segments and a memtable. */
     private OneShard loaded() throws IOException {
         OneShard one = new OneShard(folder, OneShard.ROOMY);
         one.put(0, 12_000);

@@ -47,7 +47,8 @@ final class Scans {
         return boxed(Evaluator.compile(spec.filter()).filter(new Batch(all.size(), columns))).stream()
                 .filter(row ->
                         spec.terms().stream().allMatch(terms -> isListed(row.get(terms.column()), terms.values())))
-                .filter(row -> spec.sieves().stream().allMatch(sieve -> passes(row.get(sieve.column()), spec, sieve)))
+                .filter(row -> spec.bloomPredicates().stream()
+                        .allMatch(bloomPredicate -> passes(row.get(bloomPredicate.column()), spec, bloomPredicate)))
                 .toList();
     }
 
@@ -61,11 +62,17 @@ final class Scans {
                 .thenComparing(row -> (Long) row.get(1));
     }
 
-    private static boolean passes(Object value, ScanSpec spec, ScanSpec.Sieve sieve) {
+    private static boolean passes(Object value, ScanSpec spec, ScanSpec.BloomPredicate bloomPredicate) {
         return value != null
-                && sieve.filter()
+                && bloomPredicate
+                        .filter()
                         .mayContain(Values.hash(
-                                Vector.of(spec.columns().get(sieve.column()).type(), List.of(value)), 0));
+                                Vector.of(
+                                        spec.columns()
+                                                .get(bloomPredicate.column())
+                                                .type(),
+                                        List.of(value)),
+                                0));
     }
 
     private static boolean isListed(Object value, Vector list) {

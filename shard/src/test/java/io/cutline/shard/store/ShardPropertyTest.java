@@ -230,8 +230,9 @@ class ShardPropertyTest {
         private long leasedUntilNanos;
 
         Copy() throws IOException {
-            long tailBytes = 10_000L << random.nextInt(8);
-            Limits limits = new Limits(4_000L << (2 * random.nextInt(7)), tailBytes, tailBytes, Duration.ofSeconds(20));
+            long memtableBytes = 10_000L << random.nextInt(8);
+            Limits limits =
+                    new Limits(4_000L << (2 * random.nextInt(7)), memtableBytes, memtableBytes, Duration.ofSeconds(20));
             store = new LuceneShardStore(
                     limits, background::nanoTime, background, path -> new FaultyDisk(path, this::maybeFail));
             open();

@@ -22,13 +22,13 @@ class SourceColumnTest {
     private static final Expr SOURCE = new Expr.Ref(0, Type.TEXT);
 
     @Test
-    void itIsReadAndFilteredInSegmentsTailsAndProjections(@TempDir Path folder) throws IOException {
+    void itIsReadAndFilteredInSegmentsMemtablesAndProjections(@TempDir Path folder) throws IOException {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             one.apply(LongStream.range(0, 20_000)
                     .mapToObj(n -> OneShard.document("d" + n, n % 20))
                     .toList());
             one.settle(100);
-            one.apply(List.of(OneShard.document("in the tail", 7)));
+            one.apply(List.of(OneShard.document("in the memtable", 7)));
             String source = "{\"key\": \"k7\", \"n\": 7}";
             List<ScanSpec> specs = List.of(
                     spec(Exprs.compare(Op.EQ, SOURCE, new Expr.Literal(Type.TEXT, source))),

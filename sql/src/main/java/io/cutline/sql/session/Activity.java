@@ -29,7 +29,7 @@ public final class Activity implements MeterBinder {
     /** @param id never used twice while the node runs */
     public record Running(long id, String user, Duration elapsed, String sql) {}
 
-    private record Entry(Caller caller, List<Token> tokens, Watch watch, long startNanos) {}
+    private record Entry(Caller caller, List<Token> tokens, CancellationToken watch, long startNanos) {}
 
     private final LongSupplier nanoTime;
     private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
@@ -69,7 +69,7 @@ public final class Activity implements MeterBinder {
     }
 
     /** The query is listed until its watch is closed. */
-    void begin(Caller caller, List<Token> tokens, Watch watch) {
+    void begin(Caller caller, List<Token> tokens, CancellationToken watch) {
         long id = lastId.incrementAndGet();
         entries.put(id, new Entry(caller, tokens, watch, nanoTime.getAsLong()));
         watch.onClose(() -> Optional.ofNullable(entries.remove(id)).ifPresent(entry -> end(id, entry)));

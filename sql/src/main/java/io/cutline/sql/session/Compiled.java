@@ -7,7 +7,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
-import io.cutline.plan.rewrite.Planner;
+import io.cutline.plan.rewrite.LogicalPlanner;
 import io.cutline.sql.bind.Binder;
 import io.cutline.sql.bind.Bound;
 import io.cutline.sql.catalog.BaseTables;
@@ -56,7 +56,7 @@ record Compiled(
         Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting);
         return new Compiled(
                 read.mode(),
-                Planner.plan(bound.rows()),
+                LogicalPlanner.plan(bound.rows()),
                 read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
                 bound.parameterTypes(),
                 bound.instantParameters(),

@@ -81,7 +81,7 @@ final class Compiler {
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
-    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, Watch watch) {
+    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
         ClusterState known = catalog.state();
         Planned planned;
         try {
@@ -96,7 +96,8 @@ final class Compiler {
         return leased.version() == known.version() ? planned : compile(tokens, declared, zone, leased, watch);
     }
 
-    private Planned compile(List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, Watch watch) {
+    private Planned compile(
+            List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, CancellationToken watch) {
         boolean liftable = declared.isEmpty()
                 && tokens.size() <= MAX_CACHED_TOKENS
                 && tokens.stream().noneMatch(token -> token.kind() == Token.Kind.PARAMETER);
@@ -105,7 +106,7 @@ final class Compiler {
     }
 
     /** Empty on any failure: the query as written may be right, and if not it gives the better message. */
-    private Optional<Planned> byShape(List<Token> tokens, Zone zone, ClusterState state, Watch watch) {
+    private Optional<Planned> byShape(List<Token> tokens, Zone zone, ClusterState state, CancellationToken watch) {
         try {
             return Optional.of(plan(Shape.lifted(tokens, zone), state, watch));
         } catch (CutlineException e) {
@@ -117,7 +118,7 @@ final class Compiler {
         }
     }
 
-    private Planned plan(Shape shape, ClusterState state, Watch watch) {
+    private Planned plan(Shape shape, ClusterState state, CancellationToken watch) {
         String key = shape.key();
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =

@@ -7,7 +7,6 @@ import io.cutline.core.data.Column;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.cut.Cuts;
-import io.cutline.exec.operator.Table;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.catalog.BaseTables;
 import java.time.Instant;

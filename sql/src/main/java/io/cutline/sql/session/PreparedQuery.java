@@ -20,7 +20,12 @@ final class PreparedQuery implements Prepared {
 
     /** @param described whether the client may have been told its columns, which then must not change */
     PreparedQuery(
-            Compiler compiler, List<Token> tokens, List<Type> declared, Zone zone, boolean described, Watch watch) {
+            Compiler compiler,
+            List<Token> tokens,
+            List<Type> declared,
+            Zone zone,
+            boolean described,
+            CancellationToken watch) {
         this.compiler = compiler;
         this.tokens = tokens;
         this.described = described;
@@ -37,18 +42,18 @@ final class PreparedQuery implements Prepared {
     }
 
     /** The time zone and the catalog's rows are part of the plan, so a statement that was prepared earlier may need a new one. */
-    void refresh(Zone current, Watch watch) {
+    void refresh(Zone current, CancellationToken watch) {
         if (!current.name().equals(zone.name())
                 || (described && planned.compiled().readsCatalog())) {
             planIn(current, watch);
         }
     }
 
-    void planAgain(Watch watch) {
+    void planAgain(CancellationToken watch) {
         planIn(zone, watch);
     }
 
-    private void planIn(Zone current, Watch watch) {
+    private void planIn(Zone current, CancellationToken watch) {
         Planned fresh = compiler.compile(tokens, parameterTypes(), current, watch);
         if (described && !fresh.compiled().columns().equals(planned.compiled().columns())) {
             throw ErrorCode.UNSUPPORTED.error("cached plan must not change result type");

@@ -27,7 +27,7 @@ final class Queries implements QueryResult.Owner {
     private final Settings settings;
     private final Transaction transaction;
     private final Set<QueryResult> open = new HashSet<>();
-    private volatile Watch active;
+    private volatile CancellationToken active;
 
     Queries(SqlService.Host host, Settings settings, Transaction transaction) {
         this.host = host;
@@ -36,21 +36,21 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
-    Watch watch() {
-        active = new Watch(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
+    CancellationToken watch() {
+        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
         return active;
     }
 
     /** From any thread. */
     void cancel() {
-        Watch watch = active;
+        CancellationToken watch = active;
         if (watch != null) {
             watch.cancel("user request");
         }
     }
 
     /** The result takes over the watch. If this fails, closing that is up to the caller. */
-    Result start(PreparedQuery query, List<Object> values, Watch watch) {
+    Result start(PreparedQuery query, List<Object> values, CancellationToken watch) {
         query.refresh(settings.zone(), watch);
         Snapshot snapshot = snapshot(query, watch);
         Compiled compiled = query.planned().compiled();
@@ -91,7 +91,7 @@ final class Queries implements QueryResult.Owner {
 
     /** Empty if the transaction is tied to its cut, or if the columns are no longer those that the client was told. */
     private Optional<QueryResult.Run> runAtNewerCut(
-            PreparedQuery query, List<Object> values, Watch watch, List<Column> columns) {
+            PreparedQuery query, List<Object> values, CancellationToken watch, List<Column> columns) {
         if (!transaction.passOverCut()) {
             return Optional.empty();
         }
@@ -114,7 +114,7 @@ final class Queries implements QueryResult.Owner {
      * Takes a cut, and leaves the query with a plan that fits it. Waiting for a cut can bring news of its indices, and a
      * cut may hold writes to a new field, so the plan is checked afterwards as well.
      */
-    private Snapshot snapshot(PreparedQuery query, Watch watch) {
+    private Snapshot snapshot(PreparedQuery query, CancellationToken watch) {
         while (true) {
             Optional<List<IndexInfo>> indices = indicesOf(query);
             try {
@@ -136,7 +136,7 @@ final class Queries implements QueryResult.Owner {
     }
 
     /** A node that is out of touch may hold a cut of an index that has since been deleted, so only a leased state will do. */
-    private boolean stillFits(PreparedQuery query, Snapshot snapshot, Watch watch) {
+    private boolean stillFits(PreparedQuery query, Snapshot snapshot, CancellationToken watch) {
         Compiled compiled = query.planned().compiled();
         try {
             return compiled.indices().isEmpty()
@@ -168,26 +168,26 @@ final class Queries implements QueryResult.Owner {
         Map<String, IndexInfo> indices = new HashMap<>();
         snapshot.report().ifPresent(cut -> cut.indices().forEach(index -> indices.put(index.name(), index)));
         boolean cache = settings.get(Setting.CACHE).equals("on");
-        var keyTravel =
-                Engine.KeyTravel.valueOf(settings.get(Setting.KEY_TRAVEL).toUpperCase(Locale.ROOT));
+        var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
+                settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);
-        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, keyTravel);
+        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, dynamicFilterMode);
     }
 
     @Override
-    public void reading(Watch watch) {
+    public void reading(CancellationToken watch) {
         transaction.requireNotFailed();
         active = watch;
     }
 
     @Override
-    public void resumed(Watch watch) {
-        watch.limitTo(settings.duration(Setting.STATEMENT_TIMEOUT), Watch.STATEMENT_TIMEOUT);
+    public void resumed(CancellationToken watch) {
+        watch.limitTo(settings.duration(Setting.STATEMENT_TIMEOUT), CancellationToken.STATEMENT_TIMEOUT);
     }
 
     /** An open cursor holds memory and a cut, so one that has been forgotten must still end. */
     @Override
-    public void suspended(Watch watch) {
+    public void suspended(CancellationToken watch) {
         watch.limitTo(settings.duration(Setting.IDLE_CURSOR_TIMEOUT), "an idle cursor (cutline.idle_cursor_timeout)");
     }
 

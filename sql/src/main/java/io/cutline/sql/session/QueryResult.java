@@ -15,11 +15,11 @@ import java.util.function.Supplier;
 final class QueryResult implements Result {
     /** The session, which must know which of its results is being read, and how each ends. */
     interface Owner {
-        void reading(Watch watch);
+        void reading(CancellationToken watch);
 
-        void resumed(Watch watch);
+        void resumed(CancellationToken watch);
 
-        void suspended(Watch watch);
+        void suspended(CancellationToken watch);
 
         void failed();
 
@@ -39,7 +39,7 @@ final class QueryResult implements Result {
     private static final Supplier<Optional<Run>> NO_RERUN = Optional::empty;
 
     private final List<Column> columns;
-    private final Watch watch;
+    private final CancellationToken watch;
     private final Owner owner;
     private Run run;
     private Supplier<Optional<Run>> rerun;
@@ -48,7 +48,7 @@ final class QueryResult implements Result {
     private boolean suspended;
 
     /** @param rerun starts the query at a newer cut, if that is allowed. It is used at most once, and before any row */
-    QueryResult(Run run, Supplier<Optional<Run>> rerun, List<Column> columns, Watch watch, Owner owner) {
+    QueryResult(Run run, Supplier<Optional<Run>> rerun, List<Column> columns, CancellationToken watch, Owner owner) {
         this.run = run;
         this.rerun = rerun;
         this.columns = columns;

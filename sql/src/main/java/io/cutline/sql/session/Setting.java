@@ -17,7 +17,7 @@ enum Setting {
     MAX_STALENESS("cutline.max_staleness", "30s", Syntax::duration),
     IDLE_CURSOR_TIMEOUT("cutline.idle_cursor_timeout", "10min", Syntax::duration),
     CACHE("cutline.cache", "on", Syntax::bool),
-    KEY_TRAVEL("cutline.key_travel", "auto", Syntax.oneOf("auto", "exact", "filter")),
+    DYNAMIC_FILTER_MODE("cutline.dynamic_filter_mode", "auto", Syntax.oneOf("auto", "exact", "filter")),
     LAST_CUT("cutline.last_cut", "null", null),
     VERSION("cutline.version", "PostgreSQL 15.0 (Cutline)", null),
     STATEMENT_TIMEOUT("statement_timeout", "5min", Syntax::duration),

@@ -86,9 +86,9 @@ public final class SqlService implements Sessions {
         return host.recent().samples();
     }
 
-    /** Runs a {@link Rehearsal}, and says how many queries were answered. */
+    /** Runs a {@link QueryReplay}, and says how many queries were answered. */
     public int rehearse(List<RecentQueries.Sample> samples, Duration limit) {
-        return new Rehearsal(host, samples, limit).run();
+        return new QueryReplay(host, samples, limit).run();
     }
 
     /** Plans some queries over an imaginary index, so that no client waits for the planner to load. */

@@ -97,7 +97,7 @@ final class SqlSession implements Session {
 
     Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
         transaction.requireNotFailed();
-        try (Watch watch = queries.watch()) {
+        try (CancellationToken watch = queries.watch()) {
             return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
         }
     }
@@ -121,9 +121,9 @@ final class SqlSession implements Session {
                 : command((PreparedCommand) statement));
     }
 
-    private Result started(List<Token> tokens, Function<Watch, Result> query) {
+    private Result started(List<Token> tokens, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
-        Watch watch = queries.watch();
+        CancellationToken watch = queries.watch();
         host.activity().begin(host.caller(), tokens, watch);
         try {
             return query.apply(watch);

@@ -83,7 +83,7 @@ final class Transaction {
     }
 
     /** A cut that covers these indices, and is no older than any that the connection has read. */
-    Snapshot snapshot(List<IndexInfo> indices, Watch watch) {
+    Snapshot snapshot(List<IndexInfo> indices, CancellationToken watch) {
         hasQueried = true;
         if (indices.isEmpty()) {
             return Snapshot.NONE;

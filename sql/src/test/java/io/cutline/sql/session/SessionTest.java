@@ -84,7 +84,7 @@ class SessionTest {
         run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
         session.execute(session.prepare("SELECT 1 FROM orders WHERE status = $1", List.of()), List.of("open"))
                 .close();
-        var codec = Rehearsal.RECENT.reply();
+        var codec = QueryReplay.RECENT.reply();
         List<RecentQueries.Sample> samples =
                 codec.decode(codec.encode(service.recentQueries())).all();
         assertThat(samples).hasSize(3);

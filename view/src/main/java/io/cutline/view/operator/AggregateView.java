@@ -124,7 +124,7 @@ final class AggregateView implements View {
 
     private final class Group {
         private final List<Object> key;
-        private final Tally[] tallies = new Tally[measures.size()];
+        private final RetractableAggregate[] tallies = new RetractableAggregate[measures.size()];
 
         Group(List<Object> seeded) {
             key = keys.values(seeded);
@@ -150,7 +150,7 @@ final class AggregateView implements View {
         }
 
         boolean isSure() {
-            return Arrays.stream(tallies).allMatch(Tally::isSure);
+            return Arrays.stream(tallies).allMatch(RetractableAggregate::isSure);
         }
 
         List<Object> row() {

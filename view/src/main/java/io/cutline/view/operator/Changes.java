@@ -56,9 +56,9 @@ public record Changes(Batch rows, long[] weights, Map<Vector, int[]> hashCodes) 
         return keep(kept, condition.select(rows, kept));
     }
 
-    Changes sift(Interest.Sieve sieve) {
-        int[] codes = hashCodes.computeIfAbsent(rows.column(sieve.column()), _ -> {
-            Keys keys = new Keys(List.of(sieve.column()), List.of(true));
+    Changes sift(Interest.BloomPredicate bloomPredicate) {
+        int[] codes = hashCodes.computeIfAbsent(rows.column(bloomPredicate.column()), _ -> {
+            Keys keys = new Keys(List.of(bloomPredicate.column()), List.of(true));
             return IntStream.range(0, size())
                     .map(row -> keys.of(rows, row).hashCode())
                     .toArray();
@@ -67,7 +67,7 @@ public record Changes(Batch rows, long[] weights, Map<Vector, int[]> hashCodes) 
         int count = 0;
         for (int row = 0; row < codes.length; row++) {
             kept[count] = row;
-            count += sieve.keys().mayContain(codes[row]) ? 1 : 0;
+            count += bloomPredicate.keys().mayContain(codes[row]) ? 1 : 0;
         }
         return keep(kept, count);
     }

@@ -8,12 +8,12 @@ import java.util.Optional;
 /**
  * The rows whose changes matter to the view above. Changes to other rows may be wrong or missing.
  *
- * @param sieve if present, only rows that pass it too
+ * @param bloomPredicate if present, only rows that pass it too
  */
-record Interest(Expr condition, Optional<Sieve> sieve) {
+record Interest(Expr condition, Optional<BloomPredicate> bloomPredicate) {
     static final Interest ALL = new Interest(Expr.TRUE);
 
-    record Sieve(int column, KeyBits keys) {}
+    record BloomPredicate(int column, KeyBits keys) {}
 
     Interest(Expr condition) {
         this(condition, Optional.empty());
@@ -24,8 +24,9 @@ record Interest(Expr condition, Optional<Sieve> sieve) {
         Expr substituted = Exprs.substitute(condition, columns);
         return new Interest(
                 Exprs.canFail(substituted) ? Expr.TRUE : substituted,
-                sieve.flatMap(above -> Exprs.withoutWidening(columns.get(above.column())) instanceof Expr.Ref ref
-                        ? Optional.of(new Sieve(ref.index(), above.keys()))
-                        : Optional.empty()));
+                bloomPredicate.flatMap(
+                        above -> Exprs.withoutWidening(columns.get(above.column())) instanceof Expr.Ref ref
+                                ? Optional.of(new BloomPredicate(ref.index(), above.keys()))
+                                : Optional.empty()));
     }
 }

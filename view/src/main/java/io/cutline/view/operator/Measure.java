@@ -11,13 +11,13 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * How one {@link Tally} is fed.
+ * How one {@link RetractableAggregate} is fed.
  *
  * @param value what it takes from each row of the aggregate's input. NULL is passed over
  * @param seeds the aggregates of that value from which it starts
  * @param start takes their results, which are all null for a group that is new
  */
-record Measure(Expr value, List<Seed> seeds, Function<List<Object>, Tally> start) {
+record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableAggregate> start) {
     record Seed(AggregateCall.Kind kind, Type type, boolean distinct) {
         Seed(AggregateCall.Kind kind, Type type) {
             this(kind, type, false);
@@ -102,7 +102,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, Tally> start
     }
 
     private static Measure count(Expr value) {
-        return new Measure(value, List.of(COUNT), seeds -> new Tally.Count(seeds.getFirst()));
+        return new Measure(value, List.of(COUNT), seeds -> new RetractableAggregate.Count(seeds.getFirst()));
     }
 
     private static Measure sum(AggregateCall call, Expr value) {
@@ -110,14 +110,14 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, Tally> start
         return new Measure(
                 exact,
                 List.of(COUNT, new Seed(AggregateCall.Kind.SUM, Type.NUMERIC)),
-                seeds -> new Tally.Sum(call, seeds.get(0), seeds.get(1)));
+                seeds -> new RetractableAggregate.Sum(call, seeds.get(0), seeds.get(1)));
     }
 
     private static Measure extreme(AggregateCall call, Expr value, boolean greatest) {
         return new Measure(
                 value,
                 List.of(new Seed(call.kind(), call.type())),
-                seeds -> new Tally.Extreme(greatest, seeds.getFirst()));
+                seeds -> new RetractableAggregate.Extreme(greatest, seeds.getFirst()));
     }
 
     private static Measure opaque(AggregateCall call, Expr value) {
@@ -125,13 +125,13 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, Tally> start
         return new Measure(
                 value,
                 List.of(new Seed(call.kind(), call.type(), call.distinct())),
-                seeds -> new Tally.Opaque(seeds.getFirst() == null ? ofNothing : seeds.getFirst()));
+                seeds -> new RetractableAggregate.Opaque(seeds.getFirst() == null ? ofNothing : seeds.getFirst()));
     }
 
     private static Measure spelling(Expr value) {
         return new Measure(
                 Exprs.call(Op.CAST, Type.TEXT, value),
                 List.of(new Seed(AggregateCall.Kind.MIN, Type.TEXT), new Seed(AggregateCall.Kind.MAX, Type.TEXT)),
-                seeds -> new Tally.Uniform(seeds.get(0), seeds.get(1)));
+                seeds -> new RetractableAggregate.Uniform(seeds.get(0), seeds.get(1)));
     }
 }

@@ -46,10 +46,10 @@ final class Side {
      * that is new there, this side is fetched as it is now, and how it got there does not matter.
      */
     Map<Object, Bag> changesThatMatch(Side other, Expr wanted, Pass pass) {
-        Optional<Interest.Sieve> sieve = keys.columns().size() == 1
-                ? Optional.of(new Interest.Sieve(keys.columns().getFirst(), other.bits))
+        Optional<Interest.BloomPredicate> bloomPredicate = keys.columns().size() == 1
+                ? Optional.of(new Interest.BloomPredicate(keys.columns().getFirst(), other.bits))
                 : Optional.empty();
-        return byKey(view.advance(pass, new Interest(wanted, sieve)), other.kept::containsKey, pass);
+        return byKey(view.advance(pass, new Interest(wanted, bloomPredicate)), other.kept::containsKey, pass);
     }
 
     private Map<Object, Bag> byKey(List<Changes> pieces, Predicate<Object> interesting, Pass pass) {

@@ -59,7 +59,7 @@ record Views(Pass pass, Memory memory) {
             Interest own = interest.below(output);
             Evaluator wanted = Evaluator.compile(own.condition());
             return pass.changes(scan.index(), scan.columns()).stream()
-                    .map(changes -> own.sieve().map(changes::sift).orElse(changes))
+                    .map(changes -> own.bloomPredicate().map(changes::sift).orElse(changes))
                     .map(changes -> changes.filter(filter).filter(wanted).columns(scan.output()))
                     .toList();
         };

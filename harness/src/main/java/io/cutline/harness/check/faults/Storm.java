@@ -44,7 +44,7 @@ record Storm(Rig rig, Notebook notebook, RandomGenerator random) {
         cluster.rest(0).delete(drain).require();
     }
 
-    /** An index that is made while one of three nodes is drained has two copies, rightly, until that is undone. */
+    /** An index that is made while one of three nodes is drained has two replicas, rightly, until that is undone. */
     private void awaitGreenButForNewIndices(RestClient rest) {
         long deadline = notebook.now() + PATIENCE.toNanos();
         JsonNode health;
@@ -63,7 +63,7 @@ record Storm(Rig rig, Notebook notebook, RandomGenerator random) {
                 health.path("problems").valueStream().map(JsonNode::asText).toList();
         return !problems.isEmpty()
                 && problems.stream()
-                        .allMatch(text -> text.startsWith("[" + Probes.NEW) && text.endsWith("2 of 3 copies"));
+                        .allMatch(text -> text.startsWith("[" + Probes.NEW) && text.endsWith("2 of 3 replicas"));
     }
 
     private void strike(Blow blow, String drain) {

@@ -1,0 +1,60 @@
+package io.cutline.cluster.admin;
+
+import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.relay.StreamingCall;
+import io.cutline.cluster.relay.Tree;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Asks many nodes about their replicas, through a tree. Where a relay fails, its parent asks those below it. */
+public final class StatusCollector {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    record Below(List<String> nodes) {}
+
+    record Reports(Map<String, ReplicaCalls.NodeReport> byNode) {}
+
+    private final String self;
+    private final Scheduler scheduler;
+    private final ReplicaCalls replicas;
+    private final StreamingCall<Below, Reports> relayed;
+
+    public StatusCollector(Transport transport, Scheduler scheduler) {
+        this.self = transport.self();
+        this.scheduler = scheduler;
+        replicas = new ReplicaCalls(transport);
+        relayed = new StreamingCall<>(
+                transport,
+                scheduler,
+                Rpc.of("replicas.branch", Rpc.Lane.QUERY, Below.class, Reports.class),
+                (below, heard) -> CompletableFuture.allOf(askOne(self, heard), askAll(below.nodes(), heard)));
+    }
+
+    /** Every replica on those of the nodes that answer. */
+    CompletableFuture<Map<String, ReplicaCalls.NodeReport>> ask(List<String> nodes) {
+        Map<String, ReplicaCalls.NodeReport> reports = new TreeMap<>();
+        return CompletableFuture.completedFuture(nodes)
+                .thenComposeAsync(_ -> askAll(nodes, heard -> reports.putAll(heard.byNode())), scheduler)
+                .thenApply(_ -> reports);
+    }
+
+    private CompletableFuture<Void> askAll(List<String> nodes, Consumer<Reports> heard) {
+        return CompletableFuture.allOf(Tree.DEFAULT.branches(nodes).stream()
+                .map(branch -> branch.below().isEmpty()
+                        ? askOne(branch.head(), heard)
+                        : relayed.call(branch.head(), new Below(branch.below()), PATIENCE, heard)
+                                .exceptionallyCompose(_ -> askAll(branch.below(), heard)))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> askOne(String node, Consumer<Reports> heard) {
+        return replicas.ask(List.of(node)).thenApply(Reports::new).thenAcceptAsync(heard, scheduler);
+    }
+}

@@ -1,0 +1,112 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.ErrorCode;
+import io.cutline.shard.Shard;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
+public final class GroupReplica implements Replica {
+    private final GroupMachine machine;
+    private final Timeline timeline;
+    private final RaftReplica raft;
+    private final GroupLeader leader;
+    private final Consumer<Throwable> onFailure;
+    private final Consumer<GroupReplica> onClose;
+
+    GroupReplica(
+            GroupMachine machine,
+            Timeline timeline,
+            RaftReplica raft,
+            GroupLeader leader,
+            Consumer<Throwable> onFailure,
+            Consumer<GroupReplica> onClose) {
+        this.machine = machine;
+        this.timeline = timeline;
+        this.raft = raft;
+        this.leader = leader;
+        this.onFailure = onFailure;
+        this.onClose = onClose;
+    }
+
+    @Override
+    public RaftReplica raft() {
+        return raft;
+    }
+
+    /** The number of documents in each shard, in order. */
+    @Override
+    public long[] documentCounts() {
+        return machine.files().shards().stream().mapToLong(Shard::count).toArray();
+    }
+
+    @Override
+    public boolean isShortOfSpace() {
+        return leader.isShortOfSpace();
+    }
+
+    /** Reads the committed files against their checksums, and throws CorruptReplicaException if one is damaged. */
+    @Override
+    public void verify() throws IOException {
+        machine.files().verify();
+    }
+
+    /** Makes all that is applied durable, so that the log before it can go. A failure fails the replica. */
+    void checkpoint(Runnable betweenShards) {
+        try {
+            machine.checkpoint(betweenShards);
+        } catch (IOException | RuntimeException e) {
+            onFailure.accept(e);
+        }
+    }
+
+    GroupCalls.Leading leading() {
+        return leader.leading();
+    }
+
+    CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request) {
+        try {
+            return leader.answer(request);
+        } catch (UncheckedIOException e) {
+            onFailure.accept(e.getCause());
+            throw ErrorCode.UNAVAILABLE.error("the leader's replica cannot be read: ", e.getMessage());
+        }
+    }
+
+    CompletableFuture<Optional<Timeline.Vouched>> committedAt(long early, long late) {
+        return timeline.committedAt(raft, early, late);
+    }
+
+    /** Whether the group has gone on without this replica since it was opened. Its numbers then belong to an earlier epoch. */
+    boolean wasLeftBehindBy(GroupInfo now, String self) {
+        return now.rescue().number() > machine.group().rescue().number()
+                && !now.rescue().survivors().contains(self);
+    }
+
+    boolean isReadable() {
+        RaftReplica.Role role = raft.role();
+        return role == RaftReplica.Role.FOLLOWER || role == RaftReplica.Role.LEADER;
+    }
+
+    int shardCount() {
+        return machine.files().shards().size();
+    }
+
+    Shard shard(int number) {
+        return machine.files().shard(number);
+    }
+
+    /** Stops the replica and leaves its files. */
+    @Override
+    public void close() {
+        onClose.accept(this);
+        raft.close();
+        machine.close();
+    }
+}

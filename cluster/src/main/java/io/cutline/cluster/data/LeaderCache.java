@@ -1,0 +1,91 @@
+package io.cutline.cluster.data;
+
+import io.cutline.cluster.relay.Relays;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.UUID;
+
+/**
+ * Who leads each group, as far as this node knows. It asks the group's own replicas, so writes need no metadata leader.
+ * Used only on the scheduler's thread.
+ */
+final class LeaderCache {
+    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
+    private static final long POLL_GAP_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
+    private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
+
+    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
+    private static final Duration CHECK_GAP = Duration.ofMillis(20);
+
+    /** A node that said that it led in this term, and had applied the log this far. */
+    record Leader(String node, long term, long appliedIndex) {}
+
+    private final Relays relays;
+    private final Scheduler scheduler;
+    private final Map<UUID, Leader> known = new HashMap<>();
+    private final Map<UUID, Long> nextPollNanos = new HashMap<>();
+
+    private final SequencedMap<UUID, GroupInfo> toCheck = new LinkedHashMap<>();
+    private boolean checking;
+
+    LeaderCache(Relays relays, Scheduler scheduler) {
+        this.relays = relays;
+        this.scheduler = scheduler;
+    }
+
+    Optional<Leader> of(UUID group) {
+        return Optional.ofNullable(known.get(group));
+    }
+
+    void heard(UUID group, Leader leader) {
+        known.merge(group, leader, (old, _) -> leader.term() >= old.term() ? leader : old);
+    }
+
+    void doubt(UUID group, Leader leader) {
+        known.computeIfPresent(group, (_, old) -> old.term() == leader.term() ? null : old);
+    }
+
+    /** Polls a group whose leader is slow, in case there is a new one. Such groups take turns. */
+    void check(GroupInfo group) {
+        toCheck.put(group.id(), group);
+        if (!checking) {
+            checkNext();
+        }
+    }
+
+    private void checkNext() {
+        checking = !toCheck.isEmpty();
+        if (checking) {
+            scheduler.schedule(CHECK_GAP, this::checkNext);
+            poll(toCheck.pollFirstEntry().getValue());
+        }
+    }
+
+    /** Asks every replica whether it leads, unless that was done a moment ago. */
+    void poll(GroupInfo group) {
+        long now = scheduler.nanoTime();
+        if (now - nextPollNanos.getOrDefault(group.id(), now) < 0) {
+            return;
+        }
+        nextPollNanos.put(group.id(), now + UNANSWERED_GAP_NANOS);
+        for (String node : group.hosts()) {
+            relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
+                    .thenAcceptAsync(
+                            reply -> {
+                                nextPollNanos.put(group.id(), now + POLL_GAP_NANOS);
+                                if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
+                                    heard(group.id(), new Leader(node, term, appliedIndex));
+                                }
+                            },
+                            scheduler);
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package io.cutline.cluster.discovery;
+
+import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.placement.InitialPlacement;
+import io.cutline.cluster.state.GroupInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What one round of greetings showed, and what follows from it.
+ *
+ * @param seeds for each seed asked, its answer if it gave one. Some go unasked only if this node cannot be the founder
+ * @param others the answers of other nodes, and the greetings that came in
+ */
+record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> others) {
+    /** Why this node must not go on, if it has yet to join. */
+    Optional<String> refusal() {
+        return twin().or(this::foreignFolder);
+    }
+
+    private Optional<String> twin() {
+        // Only a node that has not been let in gives way, and it is let in by adopting a roster.
+        return peers().filter(peer ->
+                        peer.name().equals(self.name()) && !peer.address().equals(self.address()))
+                .filter(peer -> self.roster().isEmpty() || peer.cluster().equals(self.cluster()))
+                .findFirst()
+                .map(peer -> "another node named %s is running at %s".formatted(peer.name(), peer.address()));
+    }
+
+    /** One foreign seed must not drive the rest away, so it takes most of them. */
+    private Optional<String> foreignFolder() {
+        long otherSeeds = seeds.stream()
+                .filter(seed -> seed.filter(this::isSelf).isEmpty())
+                .count();
+        return self.cluster()
+                .flatMap(own -> commonest(otherSeeds())
+                        .filter(theirs -> !theirs.getKey().equals(own) && theirs.getValue() * 2 > otherSeeds)
+                        .map(theirs -> "the data folder belongs to cluster %s, but the seeds belong to cluster %s"
+                                .formatted(own, theirs.getKey())));
+    }
+
+    /** This node's cluster, or else the one that it should join. Only a seed takes a passer-by's word for that. */
+    Optional<UUID> cluster() {
+        return self.cluster()
+                .or(() -> commonest(otherSeeds()).map(Map.Entry::getKey))
+                .or(() -> isSeed() ? commonest(others.stream()).map(Map.Entry::getKey) : Optional.empty());
+    }
+
+    List<Hello> peersIn(UUID cluster) {
+        return peers().filter(peer -> peer.cluster().equals(Optional.of(cluster)))
+                .toList();
+    }
+
+    /**
+     * The roster of a new cluster, if this node is the one to found it. An operator must have asked for one, since empty
+     * disks look the same in a new cluster and in one that lost them. Every seed must have answered and know of none: a silent seed
+     * might hold one. Of the seeds, the first by name founds, whichever node was asked, and the first few vote.
+     */
+    Optional<Roster> founding() {
+        boolean wanted = self.wantsFounding() || peers().anyMatch(Hello::wantsFounding);
+        if (!wanted || cluster().isPresent() || !isSeed() || !everySeedAnswered()) {
+            return Optional.empty();
+        }
+        NavigableMap<String, String> founders = new TreeMap<>();
+        seeds.stream().flatMap(Optional::stream).forEach(seed -> founders.put(seed.name(), seed.address()));
+        if (!founders.firstKey().equals(self.name())) {
+            return Optional.empty();
+        }
+        int voters = InitialPlacement.votersAmong(founders.size());
+        while (founders.size() > voters) {
+            founders.pollLastEntry();
+        }
+        return Optional.of(
+                new Roster(0, GroupInfo.unstarted(UUID.randomUUID(), 0, 0, List.copyOf(founders.keySet())), founders));
+    }
+
+    boolean everySeedAnswered() {
+        return seeds.stream().allMatch(Optional::isPresent);
+    }
+
+    private boolean isSeed() {
+        return seeds.stream().flatMap(Optional::stream).anyMatch(this::isSelf);
+    }
+
+    private boolean isSelf(Hello hello) {
+        return hello.process().equals(self.process());
+    }
+
+    private Stream<Hello> otherSeeds() {
+        return seeds.stream().flatMap(Optional::stream).filter(seed -> !isSelf(seed));
+    }
+
+    private Stream<Hello> peers() {
+        return Stream.concat(otherSeeds(), others.stream().filter(other -> !isSelf(other)));
+    }
+
+    private static Optional<Map.Entry<UUID, Long>> commonest(Stream<Hello> hellos) {
+        return hellos
+                .flatMap(hello -> hello.cluster().stream())
+                .collect(Collectors.groupingBy(cluster -> cluster, TreeMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .max(Map.Entry.comparingByValue());
+    }
+}

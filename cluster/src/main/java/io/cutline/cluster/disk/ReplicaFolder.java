@@ -1,0 +1,95 @@
+package io.cutline.cluster.disk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+import org.apache.lucene.util.IOUtils;
+
+/** The files of one replica of a group, and marks beside them. A mark is an empty file, which needs no room and cannot rot. */
+public final class ReplicaFolder {
+    public record Mark(String name) {
+        /** The replica was in the group from its start, or has caught up with it. It is not a blank that awaits rebuilding. */
+        public static final Mark WHOLE = new Mark("whole");
+        /** The replica was the group's only one, and so would lead without asking anybody. */
+        public static final Mark ALONE = new Mark("alone");
+
+        /** The replica was begun after the group's rescue of this number. */
+        public static Mark begunAfter(int rescue) {
+            return new Mark("after-rescue-" + rescue);
+        }
+    }
+
+    private final Path path;
+    private final Path aside;
+    private final Path trash;
+
+    ReplicaFolder(Path path, Path aside, Path trash) {
+        this.path = path;
+        this.aside = aside;
+        this.trash = trash;
+    }
+
+    public Path path() {
+        return path;
+    }
+
+    public boolean exists() {
+        return Files.exists(path);
+    }
+
+    public void create() throws IOException {
+        Files.createDirectories(path);
+        IOUtils.fsync(path.getParent(), true);
+    }
+
+    public boolean has(Mark mark) {
+        return Files.exists(file(mark));
+    }
+
+    public void set(Mark mark, boolean present) throws IOException {
+        if (has(mark) == present) {
+            return;
+        }
+        if (present) {
+            Files.createFile(file(mark));
+        } else {
+            Files.delete(file(mark));
+        }
+        IOUtils.fsync(path, true);
+    }
+
+    private Path file(Mark mark) {
+        return path.resolve(mark.name());
+    }
+
+    /** Makes way for a new replica. If files are aside already, they are kept: these never caught up with them. */
+    public void setAside() throws IOException {
+        if (Files.exists(aside)) {
+            discard(path);
+        } else {
+            Files.move(path, aside, StandardCopyOption.ATOMIC_MOVE);
+            IOUtils.fsync(path.getParent(), true);
+        }
+    }
+
+    public void deleteAside() throws IOException {
+        discard(aside);
+    }
+
+    public void delete() throws IOException {
+        discard(path);
+        discard(aside);
+    }
+
+    /** Renames first, so that a crash leaves no half of a replica to be opened. */
+    private void discard(Path folder) throws IOException {
+        if (Files.exists(folder)) {
+            Path doomed = trash.resolve(UUID.randomUUID().toString());
+            Files.move(folder, doomed, StandardCopyOption.ATOMIC_MOVE);
+            IOUtils.fsync(folder.getParent(), true);
+            IOUtils.rm(doomed);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's open replica of the metadata group. */
+public final class MetadataReplica implements Replica {
+    private final GroupInfo group;
+    private final MetadataMachine machine;
+    private final RaftReplica raft;
+    private volatile boolean closed;
+
+    MetadataReplica(GroupInfo group, MetadataMachine machine, RaftReplica raft) {
+        this.group = group;
+        this.machine = machine;
+        this.raft = raft;
+    }
+
+    ClusterState state() {
+        return machine.state();
+    }
+
+    byte[] metadataBlob() {
+        return machine.metadataBlob();
+    }
+
+    OptionalLong leadingTerm() {
+        RaftReplica.Status status = raft.status();
+        return !closed && status.role() == RaftReplica.Role.LEADER
+                ? OptionalLong.of(status.term())
+                : OptionalLong.empty();
+    }
+
+    GroupInfo asFounded() {
+        return group.settledOn(group.members());
+    }
+
+    /** Fails only with UNAVAILABLE. */
+    CompletableFuture<MetadataMachine.Outcome> submit(long term, MetadataMachine.Entry entry) {
+        return raft.submit(term, MetadataMachine.Entry.ENCODING.encode(entry)).handle((result, failure) -> {
+            if (result instanceof MetadataMachine.Outcome outcome) {
+                return outcome;
+            }
+            throw new CutlineException(
+                    ErrorCode.UNAVAILABLE, "the metadata's leader could not commit a change", failure);
+        });
+    }
+
+    @Override
+    public RaftReplica raft() {
+        return raft;
+    }
+
+    @Override
+    public long[] documentCounts() {
+        return new long[0];
+    }
+
+    /** The metadata is small, and is written for as long as there is any space at all. */
+    @Override
+    public boolean isShortOfSpace() {
+        return false;
+    }
+
+    @Override
+    public void verify() throws IOException {
+        machine.verify();
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        raft.close();
+    }
+}

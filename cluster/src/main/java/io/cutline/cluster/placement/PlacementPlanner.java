@@ -1,0 +1,235 @@
+package io.cutline.cluster.placement;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.NodeInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the next few changes: repairs, or else moves that spread replicas over zones or even them out, or else changes of preferred leader. It never gives up a
+ * data replica without a node to replace it. If each move is made and the nodes stay as they are, plans become empty.
+ */
+public final class PlacementPlanner {
+    /** Rebuilding competes with queries for a node's disk and network. */
+    static final int MAX_ARRIVALS_PER_NODE = 2;
+
+    private final ClusterState state;
+    private final Set<String> gone;
+    private final RandomGenerator random;
+    private final Set<String> takers;
+    private final NodeCounts allReplicas;
+    private final NodeCounts allLeaders;
+    private final NodeCounts arrivals;
+    private final Map<Set<String>, Set<String>> completions = new HashMap<>();
+    private final List<GroupChange> changes = new ArrayList<>();
+
+    private PlacementPlanner(ClusterState state, Set<String> gone, RandomGenerator random) {
+        this.state = state;
+        this.gone = gone;
+        this.random = random;
+        takers = new LinkedHashSet<>(InitialPlacement.takers(state));
+        allReplicas = NodeCounts.replicas(state.dataGroups());
+        allLeaders = NodeCounts.leaders(state.dataGroups());
+        arrivals = NodeCounts.of(state.dataGroups()
+                .filter(this::canMove)
+                .flatMap(group ->
+                        group.target().stream().filter(node -> !group.members().contains(node))));
+        state.dataGroups()
+                .forEach(group -> group.target().stream()
+                        .filter(takers::contains)
+                        .forEach(node -> completions
+                                .computeIfAbsent(Set.copyOf(without(group.target(), node)), _ -> new TreeSet<>())
+                                .add(node)));
+    }
+
+    /** At most one change for each group. {@code gone} are the nodes that have been down too long to wait for. */
+    public static List<GroupChange> plan(ClusterState state, Set<String> gone, RandomGenerator random) {
+        return new PlacementPlanner(state, gone, random).plan();
+    }
+
+    private List<GroupChange> plan() {
+        if (takers.isEmpty()) {
+            return List.of();
+        }
+        planVoters();
+        for (Consumer<IndexInfo> step :
+                List.<Consumer<IndexInfo>>of(this::repair, this::evenCopies, this::evenLeaders)) {
+            int before = changes.size();
+            state.indices().values().forEach(step);
+            if (changes.size() > before) {
+                break;
+            }
+        }
+        return List.copyOf(changes);
+    }
+
+    private void planVoters() {
+        GroupInfo group = state.metadata();
+        if (!group.started()) {
+            return;
+        }
+        List<String> target = new ArrayList<>(group.target());
+        target.removeIf(node -> isLeaving(group, node));
+        // A founding voter counts, although it may not have been listed yet.
+        int staying = (int) Stream.concat(state.nodes().keySet().stream(), group.members().stream())
+                .distinct()
+                .filter(node -> !isLeaving(group, node))
+                .count();
+        int wanted = Math.max(
+                InitialPlacement.votersAmong(staying), Math.min(group.members().size(), 3));
+        if (!group.moving() && takers.containsAll(target)) {
+            target.reversed().stream()
+                    .filter(node -> hasEmptierZone(node, target))
+                    .findFirst()
+                    .ifPresent(target::remove);
+        }
+        for (int missing = wanted - target.size(); missing > 0; missing--) {
+            emptiestZoneOutside(target).ifPresent(target::add);
+        }
+        // Short of nodes, a member that should leave is better than none.
+        group.members().stream().filter(node -> !target.contains(node)).toList().forEach(target::add);
+        List<String> chosen = target.stream().limit(wanted).toList();
+        if (!Set.copyOf(chosen).equals(Set.copyOf(group.target()))) {
+            changes.add(new GroupChange(group, group.movingTo(chosen)));
+        }
+    }
+
+    private boolean hasEmptierZone(String voter, List<String> voters) {
+        List<String> others = without(voters, voter);
+        return emptiestZoneOutside(others)
+                .filter(node -> Zones.crowding(state, node, others) < Zones.crowding(state, voter, others))
+                .isPresent();
+    }
+
+    private Optional<String> emptiestZoneOutside(List<String> nodes) {
+        return takers.stream()
+                .filter(node -> !nodes.contains(node))
+                .min(Comparator.comparingInt(node -> Zones.crowding(state, node, nodes)));
+    }
+
+    private Takers takersOf(IndexInfo index) {
+        return new Takers(
+                state, new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas), arrivals, completions);
+    }
+
+    private void repair(IndexInfo index) {
+        Takers choice = takersOf(index);
+        for (GroupInfo group : index.groups()) {
+            if (!group.started() && !group.members().stream().allMatch(state::isUp)) {
+                changes.add(new GroupChange(
+                        group,
+                        InitialPlacement.replacement(state.withChanges(changes), index.settings(), group, random)));
+            } else if (canMove(group)) {
+                repair(group, index.settings().replicas() + 1, choice);
+            }
+        }
+    }
+
+    private void repair(GroupInfo group, int wanted, Takers choice) {
+        if (!group.target().stream().allMatch(node -> group.members().contains(node) || takers.contains(node))) {
+            // The move cannot end. Call it off, and plan afresh from there.
+            retarget(group, group.members(), choice);
+            return;
+        }
+        List<String> target = new ArrayList<>(group.target());
+        Optional<String> leaving =
+                target.stream().filter(node -> isLeaving(group, node)).min(Comparator.comparing(state::isUp));
+        // A move under way is left to end, unless it would wait for ever on a node that is gone.
+        if (group.moving() && leaving.filter(gone::contains).isEmpty()) {
+            return;
+        }
+        if (leaving.isPresent() || target.size() < wanted) {
+            leaving.ifPresent(target::remove);
+            choice.best(group, target).ifPresent(taker -> {
+                target.add(taker);
+                retarget(group, target, choice);
+            });
+        }
+    }
+
+    private void evenCopies(IndexInfo index) {
+        Takers choice = takersOf(index);
+        for (GroupInfo group : index.groups()) {
+            if (isAtRest(group) && takers.containsAll(group.members())) {
+                // Among equals the last goes, since the first leads.
+                group.target().reversed().stream()
+                        .sorted(choice.replicas().lightestFirst().reversed())
+                        .flatMap(from -> improvement(group, from, choice).stream())
+                        .findFirst()
+                        .ifPresent(target -> retarget(group, target, choice));
+            }
+        }
+    }
+
+    /** Zones come before load. No move crowds a zone more, so moves still come to an end. */
+    private Optional<List<String>> improvement(GroupInfo group, String from, Takers choice) {
+        List<String> staying = without(group.target(), from);
+        return choice.best(group, staying)
+                .filter(to -> {
+                    int relief = Zones.crowding(state, from, staying) - Zones.crowding(state, to, staying);
+                    return relief > 0 || (relief == 0 && choice.replicas().improvesByMoving(from, to));
+                })
+                .map(to -> group.target().stream()
+                        .map(node -> node.equals(from) ? to : node)
+                        .toList());
+    }
+
+    private static List<String> without(List<String> nodes, String left) {
+        return nodes.stream().filter(node -> !node.equals(left)).toList();
+    }
+
+    private void evenLeaders(IndexInfo index) {
+        Spread leaders = new Spread(NodeCounts.leaders(index.groups().stream()), allLeaders);
+        for (GroupInfo group : index.groups()) {
+            String from = group.target().getFirst();
+            group.members().stream()
+                    .filter(takers::contains)
+                    .min(leaders.lightestFirst())
+                    .filter(to -> isAtRest(group) && (isLeaving(group, from) || leaders.improvesByMoving(from, to)))
+                    .ifPresent(to -> {
+                        leaders.add(from, -1);
+                        leaders.add(to, 1);
+                        List<String> order = Stream.concat(Stream.of(to), group.members().stream())
+                                .distinct()
+                                .toList();
+                        changes.add(new GroupChange(group, group.settledOn(order)));
+                    });
+        }
+    }
+
+    private void retarget(GroupInfo group, List<String> target, Takers choice) {
+        choice.retarget(group, target);
+        changes.add(new GroupChange(group, group.movingTo(target)));
+    }
+
+    private boolean isLeaving(GroupInfo group, String node) {
+        NodeInfo info = state.nodes().get(node);
+        return gone.contains(node)
+                || (info != null && info.draining())
+                || (!group.members().contains(node) && !state.isUp(node));
+    }
+
+    /** A move needs a leader, and so a majority. */
+    private boolean canMove(GroupInfo group) {
+        return group.started()
+                && group.members().stream().filter(state::isUp).count() * 2
+                        > group.members().size();
+    }
+
+    private boolean isAtRest(GroupInfo group) {
+        return canMove(group) && !group.moving();
+    }
+}

@@ -1,0 +1,91 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/**
+ * One file of Ratis's log: a header, then entries, each with its length before it and a CRC-32C after.
+ *
+ * @param end the last index that the name promises; empty for the file that is still being written
+ */
+record LogSegment(Path file, long start, OptionalLong end) {
+    private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
+    private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+
+    /**
+     * The entries before the first flaw.
+     *
+     * @param damaged whether anything but padding follows them
+     */
+    record Contents(List<Machine.Position> entries, int bytes, boolean damaged) {}
+
+    static Optional<LogSegment> of(Path file) {
+        Matcher name = NAME.matcher(file.getFileName().toString());
+        if (!name.matches()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                name.group(1) != null
+                        ? new LogSegment(file, Long.parseLong(name.group(1)), OptionalLong.empty())
+                        : new LogSegment(
+                                file, Long.parseLong(name.group(2)), OptionalLong.of(Long.parseLong(name.group(3)))));
+    }
+
+    Path nameWhileOpen() {
+        return file.resolveSibling("log_inprogress_" + start);
+    }
+
+    Contents read() throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        List<Machine.Position> entries = new ArrayList<>();
+        int offset = 0;
+        if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
+            offset = HEADER.length;
+            for (int size; (size = readEntry(bytes, offset, entries)) > 0; ) {
+                offset += size;
+            }
+        }
+        return new Contents(
+                entries, offset, IntStream.range(offset, bytes.length).anyMatch(i -> bytes[i] != 0));
+    }
+
+    /** Adds the entry at this offset and gives its size, or gives 0 if there is no sound entry. */
+    private int readEntry(byte[] bytes, int offset, List<Machine.Position> entries) throws IOException {
+        try {
+            CodedInputStream in = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+            int length = in.readRawVarint32();
+            int prefix = in.getTotalBytesRead();
+            if (length <= 0 || length > bytes.length - offset - prefix - Integer.BYTES) {
+                return 0;
+            }
+            CRC32C crc = new CRC32C();
+            crc.update(bytes, offset, prefix + length);
+            if ((int) crc.getValue() != ByteBuffer.wrap(bytes).getInt(offset + prefix + length)) {
+                return 0;
+            }
+            LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, offset + prefix, length);
+            if (entry.getIndex() != start + entries.size()) {
+                return 0;
+            }
+            entries.add(new Machine.Position(entry.getTerm(), entry.getIndex()));
+            return prefix + length + Integer.BYTES;
+        } catch (InvalidProtocolBufferException e) {
+            return 0;
+        }
+    }
+}

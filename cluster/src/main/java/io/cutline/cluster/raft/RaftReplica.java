@@ -1,0 +1,60 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.wire.Tag;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** This node's member of one Raft group. Thread-safe, and only {@link #close} blocks. */
+public interface RaftReplica extends LeaderLog, AutoCloseable {
+    /**
+     * What {@link #forceMembers} adds to the term. It is more than the lost members can have gone through, so nothing that
+     * is named after one of their terms is named again.
+     */
+    long TERMS_SKIPPED_BY_FORCE = 1_000_000;
+
+    enum Role {
+        /** Started, and not yet known to hold what it once promised. It neither votes nor answers. */
+        @Tag(0)
+        RECOVERING,
+        @Tag(1)
+        FOLLOWER,
+        /** Elected, with every entry of earlier terms applied. It may have been deposed without knowing. */
+        @Tag(2)
+        LEADER,
+        /** Stopped by an error. Close it and open it again. */
+        @Tag(3)
+        FAILED
+    }
+
+    /**
+     * What this replica believes.
+     *
+     * @param members the voters; while they change, the old and the new together
+     */
+    record Status(
+            Role role, long term, Optional<String> leader, List<String> members, long appliedIndex, long commitIndex) {}
+
+    /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
+    Role role();
+
+    /** The recorded members, and where they are moving. A replica that has just started calls no roll until it is told. */
+    void expectMembers(List<String> members, List<String> target);
+
+    /**
+     * On the leader: catches up the new members, whose replicas must be open, then makes exactly these the voters, one at a
+     * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is
+     * under way, and if it would remove the leader, which must hand over first.
+     */
+    CompletableFuture<Void> changeMembers(List<String> members);
+
+    /** On the leader: hands over to another member. */
+    CompletableFuture<Void> transferLeadership(String node);
+
+    /** For an operator: goes on with only these members, although acknowledged writes may be lost. Call it on each. */
+    CompletableFuture<Void> forceMembers(List<String> survivors);
+
+    /** Stops taking part, and leaves the files. The machine is not called afterwards. */
+    @Override
+    void close();
+}

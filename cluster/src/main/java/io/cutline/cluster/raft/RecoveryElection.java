@@ -1,0 +1,196 @@
+package io.cutline.cluster.raft;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Gets a group going when too few of its replicas are trusted to elect a leader: when it is new, or after a power cut.
+ *
+ * <p>Any disk may have lost anything, so only all of them together tell what was committed. A replica without a leader
+ * asks every voter for a report. If its own log is the best, it asks each to promise a term above all reported, and leads
+ * in that term once all have.
+ *
+ * <p>An old or half-filled log may name voters of long ago, whose logs are as short since they are joining again. So a
+ * replica that has not been trusted since it started also needs a report from each member that its owner names.
+ */
+final class RecoveryElection {
+    public record Claim(UUID group, long term, Machine.Position last) {}
+
+    public record Answer(Optional<RecoveryGate.Promise> promise) {}
+
+    static final Rpc<UUID, RecoveryGate.Report> REPORT =
+            Rpc.of("raft.report", Rpc.Lane.CONTROL, UUID.class, RecoveryGate.Report.class);
+    static final Rpc<Claim, Answer> PROMISE = Rpc.of("raft.promise", Rpc.Lane.CONTROL, Claim.class, Answer.class);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** A promise is synced, by all of a node's groups at once after a power cut, and a retry has to sync again. */
+    private static final Duration PROMISE_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final long SHORTEST_PAUSE_MILLIS = 20;
+    private static final long LONGEST_PAUSE_MILLIS = 400;
+    /** Long enough for the chosen replica to take office, before it would call the roll again. */
+    private static final Duration INAUGURATION = Duration.ofSeconds(4);
+
+    private static final Comparator<Map.Entry<String, RecoveryGate.Report>> BY_LOG_POSITION =
+            Map.Entry.<String, RecoveryGate.Report>comparingByValue(
+                            Comparator.comparing(RecoveryGate.Report::logPosition, RecoveryGate.LogPosition.ORDER))
+                    .thenComparing(Map.Entry.comparingByKey());
+
+    private final UUID group;
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final LogView log;
+    private final RecoveryGate gate;
+    private final Admissions admissions;
+    private long pauseMillis = SHORTEST_PAUSE_MILLIS;
+    private volatile boolean stopped;
+
+    /** Absent until the owner has named the members. No roll is called before then. */
+    private volatile Optional<List<String>> witnesses = Optional.empty();
+
+    private volatile boolean knowsVoters;
+
+    RecoveryElection(
+            UUID group,
+            Transport transport,
+            Scheduler scheduler,
+            LogView log,
+            RecoveryGate gate,
+            Admissions admissions) {
+        this.group = group;
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.log = log;
+        this.gate = gate;
+        this.admissions = admissions;
+    }
+
+    void start() {
+        scheduler.execute(this::tick);
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
+    void expect(List<String> members, List<String> target) {
+        witnesses = Optional.of(
+                members.size() > 2
+                        ? members
+                        : Stream.concat(members.stream(), target.stream()).toList());
+    }
+
+    /** From now on, the log's own word on the voters is enough. */
+    void trustVoters() {
+        knowsVoters = true;
+    }
+
+    private void tick() {
+        if (stopped) {
+            return;
+        }
+        if (gate.isTrusted()) {
+            trustVoters();
+        }
+        Voters voters = log.voters();
+        boolean needed = witnesses.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
+        CompletableFuture<Boolean> chosen = needed ? call(voters) : CompletableFuture.completedFuture(false);
+        chosen.exceptionally(_ -> false)
+                .thenAccept(won -> scheduler.schedule(won ? INAUGURATION : pause(), this::tick));
+    }
+
+    /** Short at first, because the replicas of a new group open at about the same moment. */
+    private Duration pause() {
+        pauseMillis = Math.min(LONGEST_PAUSE_MILLIS, pauseMillis * 6 / 5);
+        return Duration.ofMillis(pauseMillis);
+    }
+
+    private CompletableFuture<Boolean> call(Voters voters) {
+        Set<String> asked = new LinkedHashSet<>(voters.all());
+        if (!knowsVoters) {
+            asked.addAll(witnesses.orElseThrow());
+        }
+        return askAll(List.copyOf(asked), node -> transport.call(node, REPORT, group, TIMEOUT))
+                .thenCompose(reports -> shouldClaim(voters, reports)
+                        ? claim(voters, reports)
+                        : CompletableFuture.completedFuture(false));
+    }
+
+    private boolean shouldClaim(Voters voters, Map<String, RecoveryGate.Report> reports) {
+        // Ratis stops a replica that may not stand from voting too, so an election cannot count on it.
+        // Nor can it count on one that takes other nodes for the voters, and so needs another quorum.
+        List<String> electors = voters.all().stream()
+                .filter(node -> reports.get(node).trusted()
+                        && reports.get(node).logPosition().eligible())
+                .filter(node -> reports.get(node).voters().equals(voters))
+                .toList();
+        return !voters.isQuorum(electors)
+                && reports.values().stream().noneMatch(RecoveryGate.Report::leading)
+                && best(voters, reports).equals(transport.self());
+    }
+
+    /** A newcomer that knows of the same voters, and is not yet among them, has nothing committed that they all lack. */
+    private static String best(Voters voters, Map<String, RecoveryGate.Report> reports) {
+        return reports.entrySet().stream()
+                .filter(report -> voters.all().contains(report.getKey())
+                        || !report.getValue().voters().equals(voters))
+                .max(BY_LOG_POSITION)
+                .orElseThrow()
+                .getKey();
+    }
+
+    /** Promises first itself, which freezes the log that it claims with. */
+    private CompletableFuture<Boolean> claim(Voters voters, Map<String, RecoveryGate.Report> reports) {
+        String self = transport.self();
+        long term = 1
+                + reports.values().stream()
+                        .mapToLong(RecoveryGate.Report::term)
+                        .max()
+                        .orElseThrow();
+        List<String> others =
+                voters.all().stream().filter(node -> !node.equals(self)).toList();
+        return promise(
+                        self,
+                        new Claim(group, term, reports.get(self).logPosition().last()))
+                .thenCompose(own -> askAll(others, node -> promise(node, new Claim(group, term, own.last())))
+                        .thenApply(promises -> log.voters().equals(voters) && take(term, own, promises)));
+    }
+
+    private boolean take(long term, RecoveryGate.Promise own, Map<String, RecoveryGate.Promise> promises) {
+        promises.forEach((node, promise) ->
+                admissions.grant(node, term, promise.nonce(), own.last().index() + 1));
+        return gate.choose(term, own);
+    }
+
+    private CompletableFuture<RecoveryGate.Promise> promise(String node, Claim claim) {
+        return transport
+                .call(node, PROMISE, claim, PROMISE_TIMEOUT)
+                .thenApply(answer -> answer.promise().orElseThrow());
+    }
+
+    /** Fails unless every node answers. */
+    private static <R> CompletableFuture<Map<String, R>> askAll(
+            List<String> nodes, Function<String, CompletableFuture<R>> ask) {
+        Map<String, R> answers = Collections.synchronizedMap(new TreeMap<>());
+        return CompletableFuture.allOf(nodes.stream()
+                        .map(node -> ask.apply(node).thenAccept(answer -> answers.put(node, answer)))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> answers);
+    }
+}

@@ -1,0 +1,195 @@
+package io.cutline.cluster.raft;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Decides what one replica may do in its group. Only the term of its last promise is stored: each start begins in doubt.
+ *
+ * <pre>
+ * Recovering ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
+ *    └────── every replica's promise ────▶ Chosen ──── applied up to the index ──▶ Trusted
+ * any ────── its own promise ─────────▶ Recovering, under a new nonce
+ * </pre>
+ */
+final class RecoveryGate {
+    private sealed interface Standing {}
+
+    /** Takes no part in Raft. */
+    private record Recovering() implements Standing {}
+
+    /** Takes appends from {@code term} on. Whatever it once promised lies before {@code index}, or is void. */
+    private record Admitted(long term, long index) implements Standing {}
+
+    /** Admitted, and has every replica's leave to lead in {@code term}. */
+    private record Chosen(long term, long index) implements Standing {}
+
+    private record Trusted() implements Standing {}
+
+    /**
+     * Goes with every append.
+     *
+     * @param nonce the receiver's, which shows that the append was sent after it last started or promised
+     * @param index for a recovering receiver: it is whole once it has applied this far
+     */
+    public record Pass(long nonce, Optional<Long> index) {}
+
+    /** Why an append was turned away: it named another nonce, or the replica still waits to be admitted. */
+    public record Refusal(long nonce, boolean recovering) {}
+
+    /** A replica's answer to a recovery election. */
+    public record Report(long term, boolean trusted, boolean leading, Voters voters, LogPosition logPosition) {}
+
+    /** Only the log bears on safety. Among equal logs, the replica with the least to replay is ready soonest. */
+    public record LogPosition(Machine.Position last, boolean eligible, long appliedIndex, boolean preferred) {
+        static final Comparator<LogPosition> ORDER = Comparator.comparing(LogPosition::last)
+                .thenComparing(LogPosition::eligible)
+                .thenComparingLong(LogPosition::appliedIndex)
+                .thenComparing(LogPosition::preferred);
+    }
+
+    /** A replica's promise to take nothing from any leader until one admits this nonce. */
+    public record Promise(long nonce, Machine.Position last) {}
+
+    /** What becomes of this replica's request for a vote. */
+    sealed interface Candidacy {
+        /** An ordinary election. */
+        record Ask() implements Candidacy {}
+
+        /** The recovery election was the election. */
+        record Granted() implements Candidacy {}
+
+        /** The recovery election was for a later term, so move to this one and stand again. */
+        record Advance(long term) implements Candidacy {}
+
+        record Wait() implements Candidacy {}
+    }
+
+    private final String self;
+    private final boolean preferred;
+    private final LogView log;
+    private final LongSupplier nonces;
+    private volatile Standing standing;
+    private long nonce;
+
+    /** @param preferred whether this replica should win a recovery election among equal logs */
+    RecoveryGate(String self, boolean preferred, LogView log, LongSupplier nonces) {
+        this.self = self;
+        this.preferred = preferred;
+        this.log = log;
+        this.nonces = nonces;
+        doubt();
+    }
+
+    private void doubt() {
+        nonce = nonces.getAsLong();
+        standing = new Recovering();
+    }
+
+    /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
+    synchronized void reset() {
+        doubt();
+        if (isLoneVoter()) {
+            standing = new Trusted();
+        }
+    }
+
+    private boolean isLoneVoter() {
+        return log.voters().all().equals(List.of(self));
+    }
+
+    /** Whether this replica may vote, stand and answer. */
+    boolean isTrusted() {
+        return standing instanceof Trusted || (hasCaughtUp() && promote());
+    }
+
+    private boolean hasCaughtUp() {
+        return switch (standing) {
+            case Recovering _ -> false;
+            case Admitted admitted -> log.appliedIndex() >= admitted.index();
+            case Chosen chosen -> log.appliedIndex() >= chosen.index();
+            case Trusted _ -> true;
+        };
+    }
+
+    private synchronized boolean promote() {
+        if (!hasCaughtUp()) {
+            return false;
+        }
+        standing = new Trusted();
+        return true;
+    }
+
+    /** Looks at the pass that came with an append, and lets it admit this replica if it can. */
+    synchronized Optional<Refusal> admit(long term, Pass pass) {
+        boolean recovering = standing instanceof Recovering;
+        if (pass.nonce() != nonce || (recovering && pass.index().isEmpty())) {
+            return Optional.of(new Refusal(nonce, recovering));
+        }
+        if (recovering) {
+            standing = new Admitted(term, pass.index().get());
+        }
+        return Optional.empty();
+    }
+
+    /** Whether entries or a snapshot from the leader of this term may reach Raft. */
+    boolean mayFollow(long term) {
+        return switch (standing) {
+            case Recovering _ -> false;
+            case Admitted admitted -> term >= admitted.term();
+            case Chosen chosen -> term >= chosen.term();
+            case Trusted _ -> true;
+        };
+    }
+
+    /** Whether an append, already built, may leave. The lock orders this against a promise, which reads the log. */
+    synchronized boolean mayLead(long term) {
+        return isTrusted() || (standing instanceof Chosen chosen && chosen.term() == term);
+    }
+
+    /** @param term the term that the replica would lead in */
+    synchronized Candidacy stand(long term) {
+        if (isTrusted()) {
+            return new Candidacy.Ask();
+        }
+        if (standing instanceof Chosen chosen && term <= chosen.term()) {
+            return term == chosen.term() ? new Candidacy.Granted() : new Candidacy.Advance(chosen.term() - 1);
+        }
+        return new Candidacy.Wait();
+    }
+
+    synchronized Report report() {
+        LogPosition logPosition =
+                new LogPosition(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
+        return new Report(
+                Math.max(log.term(), log.promisedTerm()), isTrusted(), isLeading(), log.voters(), logPosition);
+    }
+
+    private boolean isLeading() {
+        return log.leader().equals(Optional.of(self)) && mayLead(log.term());
+    }
+
+    /** Backs a replica whose log ends at {@code best} for a term that this one has neither seen nor promised. */
+    synchronized Optional<Promise> promise(long term, Machine.Position best) {
+        Report report = report();
+        Machine.Position last = report.logPosition().last();
+        if (report.leading() || report.term() >= term || last.compareTo(best) > 0) {
+            return Optional.empty();
+        }
+        // If the winner loses its disk and gets it back later, no other log may have used its term meanwhile.
+        log.storePromise(term);
+        doubt();
+        return Optional.of(new Promise(nonce, last));
+    }
+
+    /** Every replica has promised. False if this one has moved on since it made its own promise. */
+    synchronized boolean choose(long term, Promise own) {
+        if (nonce != own.nonce() || !(standing instanceof Recovering)) {
+            return false;
+        }
+        standing = new Chosen(term, own.last().index() + 1);
+        return true;
+    }
+}

@@ -1,0 +1,268 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.disk.ReplicaFolder;
+import io.cutline.cluster.disk.ReplicaFolder.Mark;
+import io.cutline.cluster.raft.CorruptReplicaException;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.core.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life of one local replica, on a thread of its own. */
+final class ManagedReplica {
+    private static final Logger LOG = LoggerFactory.getLogger(ManagedReplica.class);
+    private static final Duration LOOK_EVERY = Duration.ofMillis(100);
+    private static final Duration LOOK_AT_REST_EVERY = Duration.ofMillis(400);
+    private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(10);
+
+    private final UUID id;
+    private final ReplicaFolder folder;
+    private final ReplicaManager.Context context;
+    private final ReplicaCommands orders = new ReplicaCommands();
+    private final Thread thread;
+    private final CompletableFuture<Void> retire = new CompletableFuture<>();
+    private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private volatile Optional<OpenReplica> open = Optional.empty();
+    private volatile boolean whole;
+    private volatile boolean damaged;
+    private volatile String trouble = "";
+    private Duration backoff = LOOK_EVERY;
+
+    private ManagedReplica(UUID id, ReplicaFolder folder, ReplicaManager.Context context) {
+        this.id = id;
+        this.folder = folder;
+        this.context = context;
+        this.whole = folder.has(Mark.WHOLE);
+        this.thread = Thread.ofPlatform().name("replica-" + id).daemon().unstarted(this::run);
+    }
+
+    static ManagedReplica start(UUID id, ReplicaFolder folder, ReplicaManager.Context context) {
+        ManagedReplica replica = new ManagedReplica(id, folder, context);
+        replica.thread.start();
+        return replica;
+    }
+
+    private void run() {
+        try {
+            while (!orders.isOver()) {
+                if (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
+                    keep(assignment);
+                }
+                if (retire.isDone()) {
+                    retired.complete(null);
+                }
+                orders.rest(backoff);
+            }
+            if (orders.current() == ReplicaCommands.Plain.DELETE) {
+                LOG.info("Deleting the replica of group {}", id);
+                whole = false;
+                folder.delete();
+            }
+        } catch (IOException | InterruptedException e) {
+            LOG.warn("Left the files of group {} behind: {}", id, e.toString());
+        } finally {
+            retired.complete(null);
+        }
+    }
+
+    /** Returns when the replica is closed again, or could not be opened. */
+    private void keep(ReplicaAssignment assignment) throws InterruptedException {
+        long start = System.nanoTime();
+        try {
+            if (prepare(assignment.group())) {
+                try (OpenReplica replica = open(assignment)) {
+                    open = Optional.of(replica);
+                    damaged = false;
+                    trouble = "";
+                    tend(replica);
+                } finally {
+                    open = Optional.empty();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            boolean ranWell = System.nanoTime() - start > LONGEST_BACKOFF.toNanos();
+            backoff = ranWell ? LOOK_EVERY : Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF));
+            noteFailure(e);
+        }
+    }
+
+    private void noteFailure(Throwable failure) {
+        damaged = damaged || failure instanceof CorruptReplicaException;
+        if (!orders.isOver() && !trouble.equals(failure.toString())) {
+            trouble = failure.toString();
+            LOG.warn("The replica of group {} failed", id, failure);
+        }
+    }
+
+    /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs a peer to learn from. */
+    private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
+        boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group));
+        whole = whole && !outdated;
+        if (folder.exists() && !damaged && !outdated && (whole || group.started())) {
+            return true;
+        }
+        if (group.started() && !hasIntactPeer(group)) {
+            if (!damaged) {
+                trouble = "its files are missing or out of date, and no intact replica answers";
+            }
+            // Damaged files are tried again, in case an operator has put them right.
+            return damaged && !outdated && folder.exists();
+        }
+        if (folder.exists() && (damaged || outdated)) {
+            LOG.warn(
+                    "Setting aside the {} replica of group {}, to rebuild it from a peer",
+                    damaged ? "damaged" : "outdated",
+                    id);
+            whole = false;
+            folder.setAside();
+        }
+        damaged = false;
+        folder.create();
+        folder.set(Mark.begunAfter(group.rescue().number()), group.rescue().number() > 0);
+        if (!group.started()) {
+            markWhole();
+        }
+        return true;
+    }
+
+    private boolean isOutgrown(GroupInfo group) {
+        return folder.has(Mark.ALONE) && !group.members().equals(List.of(context.self()));
+    }
+
+    private boolean predatesRescue(GroupInfo group) {
+        GroupInfo.Rescue rescue = group.rescue();
+        return rescue.number() > 0
+                && !rescue.survivors().contains(context.self())
+                && !folder.has(Mark.begunAfter(rescue.number()));
+    }
+
+    private boolean hasIntactPeer(GroupInfo group) throws InterruptedException {
+        return orders.await(context.peers().askPeers(group.hosts(), id), group).values().stream()
+                .anyMatch(ReplicaReport::intact);
+    }
+
+    private OpenReplica open(ReplicaAssignment assignment) throws IOException, InterruptedException {
+        context.opening().acquire();
+        try {
+            CompletableFuture<Throwable> failure = new CompletableFuture<>();
+            failure.thenRun(orders::wake);
+            GroupInfo group = assignment.group();
+            // A blank that was told it is the only voter would lead at once, over the peer that it should learn from.
+            boolean blankAlone = !whole && group.members().equals(List.of(context.self()));
+            return new OpenReplica(
+                    assignment
+                            .opener()
+                            .open(
+                                    folder.path(),
+                                    blankAlone ? group.settledOn(group.hosts()) : group,
+                                    failure::complete),
+                    failure);
+        } finally {
+            context.opening().release();
+        }
+    }
+
+    private void tend(OpenReplica replica) throws IOException, InterruptedException {
+        Reconfigurer reconfigurer = new Reconfigurer(replica, orders, context);
+        List<String> self = List.of(context.self());
+        while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
+            GroupInfo group = assignment.group();
+            boolean logIsAlone = replica.raft().status().members().equals(self);
+            if (predatesRescue(group) || (logIsAlone && isOutgrown(group))) {
+                return;
+            }
+            replica.throwIfFailed();
+            replica.sampleCommitIndex();
+            replica.raft().expectMembers(group.members(), group.target());
+            // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
+            folder.set(Mark.ALONE, logIsAlone && group.members().equals(self));
+            if (!damaged && replica.isVoter(context.self())) {
+                markWhole();
+                folder.deleteAside();
+            }
+            if (damaged && hasIntactPeer(group)) {
+                reconfigurer.stepDown(group);
+                return;
+            }
+            if (!retire.isDone()) {
+                reconfigurer.act(group);
+            } else if (!retired.isDone()) {
+                reconfigurer.stepDown(group);
+                retired.complete(null);
+            }
+            boolean atRest = whole && group.started() && !group.moving();
+            orders.rest(atRest ? LOOK_AT_REST_EVERY : LOOK_EVERY);
+        }
+    }
+
+    private void markWhole() throws IOException {
+        folder.set(Mark.WHOLE, true);
+        whole = true;
+    }
+
+    /** Slow. A damaged replica goes on serving until there is a peer to rebuild it from. */
+    void verify() {
+        open.ifPresent(replica -> {
+            try {
+                replica.replica().verify();
+            } catch (IOException | RuntimeException e) {
+                // Anything else, such as the replica closing meanwhile, is no sign of damage.
+                if (e instanceof CorruptReplicaException && open.equals(Optional.of(replica))) {
+                    noteFailure(e);
+                }
+            }
+        });
+    }
+
+    CompletableFuture<ReplicaReport> report() {
+        return open.map(replica -> replica.report().thenApply(Optional::of))
+                .orElse(CompletableFuture.completedFuture(Optional.empty()))
+                .thenApply(running -> new ReplicaReport(whole && !damaged, running, retire.isDone(), trouble));
+    }
+
+    CompletableFuture<Void> force(List<String> survivors) {
+        return open.orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", trouble))
+                .raft()
+                .forceMembers(survivors);
+    }
+
+    void assign(ReplicaAssignment assignment) {
+        orders.give(new ReplicaCommands.Keep(assignment));
+    }
+
+    void drop() {
+        orders.give(ReplicaCommands.Plain.DELETE);
+    }
+
+    /** Completes when the replica has tried to give away any leadership that it has. */
+    CompletableFuture<Void> retire() {
+        retire.complete(null);
+        orders.wake();
+        return retired;
+    }
+
+    void stop() {
+        orders.give(ReplicaCommands.Plain.STOP);
+    }
+
+    boolean hasEnded() {
+        return !thread.isAlive();
+    }
+
+    boolean awaitEnd(Duration limit) {
+        try {
+            return thread.join(limit);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+}

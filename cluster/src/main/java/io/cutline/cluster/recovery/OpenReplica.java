@@ -1,0 +1,76 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.raft.Replica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A replica from one opening to its closing. */
+final class OpenReplica implements AutoCloseable {
+    private static final long SAMPLE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long CONFIRM_MILLIS = 1000;
+
+    private final Replica replica;
+    private final CompletableFuture<Throwable> failure;
+    private volatile long recentCommitIndex = -1;
+    private long sample = -1;
+    private long sampledNanos = System.nanoTime();
+
+    OpenReplica(Replica replica, CompletableFuture<Throwable> failure) {
+        this.replica = replica;
+        this.failure = failure;
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    RaftReplica raft() {
+        return replica.raft();
+    }
+
+    void throwIfFailed() throws IOException {
+        if (failure.isDone()) {
+            throw failure.join() instanceof IOException cause ? cause : new IOException(failure.join());
+        }
+    }
+
+    /** Out of doubt, and counted by the group. */
+    boolean isVoter(String self) {
+        RaftReplica.Status status = raft().status();
+        return (status.role() == RaftReplica.Role.FOLLOWER || status.role() == RaftReplica.Role.LEADER)
+                && status.members().contains(self);
+    }
+
+    void sampleCommitIndex() {
+        if (System.nanoTime() - sampledNanos >= SAMPLE_NANOS) {
+            sampledNanos = System.nanoTime();
+            recentCommitIndex = sample;
+            sample = raft().status().commitIndex();
+        }
+    }
+
+    long recentCommitIndex() {
+        return recentCommitIndex;
+    }
+
+    CompletableFuture<ReplicaReport.Running> report() {
+        RaftReplica.Status status = raft().status();
+        long[] counts = replica.documentCounts();
+        boolean shortOfSpace = replica.isShortOfSpace();
+        CompletableFuture<Boolean> leads = status.role() == RaftReplica.Role.LEADER
+                ? raft().confirmLeadership(status.term())
+                        .exceptionally(_ -> false)
+                        .completeOnTimeout(false, CONFIRM_MILLIS, TimeUnit.MILLISECONDS)
+                : CompletableFuture.completedFuture(false);
+        return leads.thenApply(
+                confirmed -> new ReplicaReport.Running(status, confirmed, recentCommitIndex, counts, shortOfSpace));
+    }
+
+    @Override
+    public void close() {
+        replica.close();
+    }
+}

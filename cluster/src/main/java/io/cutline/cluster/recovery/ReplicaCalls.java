@@ -1,0 +1,62 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** Asks other nodes about their replicas. */
+public final class ReplicaCalls {
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FORCE_TIMEOUT = Duration.ofSeconds(30);
+
+    /** {@code stateVersion} is that of the newest state that the node has seen. */
+    public record NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {}
+
+    record Force(UUID group, List<String> survivors) {}
+
+    static final Rpc<Rpc.Empty, NodeReport> NODE =
+            Rpc.of("replicas.node", Rpc.Lane.CONTROL, Rpc.Empty.class, NodeReport.class);
+    static final Rpc<UUID, ReplicaReport> REPLICA =
+            Rpc.of("replicas.replica", Rpc.Lane.CONTROL, UUID.class, ReplicaReport.class);
+    static final Rpc<Force, Rpc.Empty> FORCE = Rpc.of("replicas.force", Rpc.Lane.CONTROL, Force.class, Rpc.Empty.class);
+
+    private final Transport transport;
+
+    public ReplicaCalls(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** Every replica on those of the nodes that answer. */
+    public CompletableFuture<Map<String, NodeReport>> ask(Collection<String> nodes) {
+        return gather(nodes, NODE, Rpc.Empty.INSTANCE);
+    }
+
+    /** One group's replicas on those of the other nodes that answer. */
+    CompletableFuture<Map<String, ReplicaReport>> askPeers(Collection<String> nodes, UUID group) {
+        return gather(
+                nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
+    }
+
+    /** Makes the survivors the group's only voters, although writes may be lost. */
+    public CompletableFuture<Void> force(UUID group, List<String> survivors) {
+        return CompletableFuture.allOf(survivors.stream()
+                .map(node -> transport.call(node, FORCE, new Force(group, survivors), FORCE_TIMEOUT))
+                .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private <Q, R> CompletableFuture<Map<String, R>> gather(Collection<String> nodes, Rpc<Q, R> rpc, Q request) {
+        Map<String, R> answers = new ConcurrentSkipListMap<>();
+        return CompletableFuture.allOf(nodes.stream()
+                        .map(node -> transport
+                                .call(node, rpc, request, REPORT_TIMEOUT)
+                                .thenAccept(answer -> answers.put(node, answer)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> answers);
+    }
+}

@@ -1,0 +1,175 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.rpc.Transport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's replicas, of the metadata and of the indices. */
+public final class ReplicaManager implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
+    private static final Duration RECONCILE_EVERY = Duration.ofMillis(100);
+    private static final Duration LEAST_REST = Duration.ofSeconds(5);
+    /** Checksums take a fiftieth of one thread's time at most. */
+    private static final int REST_PER_WORK = 50;
+
+    /** What the replicas of one node share. */
+    record Context(
+            String self,
+            MetadataClient metadata,
+            ReplicaCalls peers,
+            PeerHealth health,
+            Semaphore opening,
+            Cooldown cooldown) {}
+
+    /** What this node should hold. */
+    public interface Duties {
+        /**
+         * By group. It may be on hearsay, unless {@code complete}: then the metadata itself says that there are no others.
+         *
+         * @param deleted the groups of the indices that are being deleted, which will never be among the replicas again
+         */
+        record Known(Map<UUID, ReplicaAssignment> replicas, boolean complete, Set<UUID> deleted) {}
+
+        Known now();
+    }
+
+    private final Context context;
+    private final DataFolder folder;
+    private final Duties duties;
+    private final NavigableMap<UUID, ManagedReplica> replicas = new ConcurrentSkipListMap<>();
+    private final ThreadScheduler reconciler = new ThreadScheduler("replica manager");
+    private final ThreadScheduler scrubber = new ThreadScheduler("scrubber");
+    private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
+    private boolean closed;
+
+    public ReplicaManager(
+            Transport transport, PeerHealth health, MetadataClient metadata, DataFolder folder, Duties duties) {
+        int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
+        this.context = new Context(
+                transport.self(),
+                metadata,
+                new ReplicaCalls(transport),
+                health,
+                new Semaphore(parallelOpens),
+                new Cooldown());
+        this.folder = folder;
+        this.duties = duties;
+        transport.serve(ReplicaCalls.NODE, (_, _) -> report());
+        transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report());
+        transport.serve(
+                ReplicaCalls.FORCE,
+                (_, force) -> require(force.group()).force(force.survivors()).thenApply(_ -> Rpc.Empty.INSTANCE));
+        metadata.listen(context.cooldown()::see);
+        metadata.listen(_ -> reconciler.execute(this::reconcile));
+        reconciler.repeat(RECONCILE_EVERY, this::reconcile);
+        scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));
+    }
+
+    private synchronized void reconcile() {
+        if (closed) {
+            return;
+        }
+        Duties.Known known = duties.now();
+        replicas.values().removeIf(ManagedReplica::hasEnded);
+        known.replicas().forEach((group, assignment) -> replica(group).assign(assignment));
+        if (known.complete()) {
+            Set<UUID> held = new HashSet<>(replicas.keySet());
+            if (!applied.complete()) {
+                held.addAll(groupsOnDisk());
+            }
+            held.stream()
+                    .filter(group -> !known.replicas().containsKey(group))
+                    .forEach(group -> replica(group).drop());
+        }
+        applied = known;
+    }
+
+    /** Whether the group is being deleted, and this node has no replica of it open and will open none. Never waits. */
+    public boolean hasClosed(UUID group) {
+        return applied.deleted().contains(group)
+                && Optional.ofNullable(replicas.get(group))
+                        .map(ManagedReplica::hasEnded)
+                        .orElse(true);
+    }
+
+    private ManagedReplica replica(UUID group) {
+        return replicas.computeIfAbsent(group, _ -> ManagedReplica.start(group, folder.replica(group), context));
+    }
+
+    private Set<UUID> groupsOnDisk() {
+        try {
+            return folder.groups();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ManagedReplica require(UUID group) {
+        return Optional.ofNullable(replicas.get(group))
+                .orElseThrow(
+                        () -> ErrorCode.UNAVAILABLE.error("node ", context.self(), " has no replica of group ", group));
+    }
+
+    private CompletableFuture<ReplicaCalls.NodeReport> report() {
+        Map<UUID, ReplicaReport> reports = new ConcurrentHashMap<>();
+        return CompletableFuture.allOf(replicas.entrySet().stream()
+                        .map(replica ->
+                                replica.getValue().report().thenAccept(report -> reports.put(replica.getKey(), report)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        new ReplicaCalls.NodeReport(context.metadata().state().version(), reports));
+    }
+
+    private void scrubAfter(UUID last) {
+        Optional<Map.Entry<UUID, ManagedReplica>> next =
+                Optional.ofNullable(replicas.higherEntry(last)).or(() -> Optional.ofNullable(replicas.firstEntry()));
+        long start = scrubber.nanoTime();
+        next.ifPresent(replica -> replica.getValue().verify());
+        Duration rest = LEAST_REST.plusNanos((scrubber.nanoTime() - start) * REST_PER_WORK);
+        scrubber.schedule(rest, () -> scrubAfter(next.map(Map.Entry::getKey).orElse(last)));
+    }
+
+    /** Asks each replica that leads to hand over, and returns when all have or could not. */
+    public void handOver() {
+        List<CompletableFuture<Void>> handOvers =
+                replicas.values().stream().map(ManagedReplica::retire).toList();
+        CompletableFuture.allOf(handOvers.toArray(CompletableFuture<?>[]::new))
+                .completeOnTimeout(null, 5, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** Closes the replicas, and leaves their files. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        reconciler.close();
+        scrubber.close();
+        replicas.values().forEach(ManagedReplica::stop);
+        replicas.forEach((group, replica) -> {
+            if (!replica.awaitEnd(Duration.ofSeconds(30))) {
+                LOG.warn("The replica of group {} has not closed", group);
+            }
+        });
+    }
+}

@@ -1,0 +1,45 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.raft.RaftReplica;
+import java.util.Optional;
+
+/**
+ * How one replica is now.
+ *
+ * @param intact it holds the group's data, if perhaps an old state of it, and no damage has been found
+ * @param running absent unless it is open
+ * @param stopping its node is shutting down
+ * @param trouble why it last failed, or nothing
+ */
+public record ReplicaReport(boolean intact, Optional<Running> running, boolean stopping, String trouble) {
+    /**
+     * An open replica.
+     *
+     * @param leads a quorum confirmed it, after it was asked
+     * @param recentCommitIndex the commit index of a second or two ago. Followers always trail the present one under load
+     */
+    public record Running(
+            RaftReplica.Status status,
+            boolean leads,
+            long recentCommitIndex,
+            long[] documentCounts,
+            boolean shortOfSpace) {}
+
+    public boolean leads() {
+        return running.filter(Running::leads).isPresent();
+    }
+
+    boolean wouldLead() {
+        return !stopping && running.filter(replica -> !replica.shortOfSpace()).isPresent();
+    }
+
+    /** Whether this replica is out of doubt, and holds what that leader had lately committed. */
+    public boolean isCaughtUpWith(long term, long commitIndex) {
+        return intact
+                && running.map(Running::status)
+                        .filter(status -> status.role() == RaftReplica.Role.FOLLOWER
+                                && status.term() == term
+                                && status.appliedIndex() >= commitIndex)
+                        .isPresent();
+    }
+}

@@ -1,0 +1,16 @@
+package io.cutline.cluster.state;
+
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** One value that the metadata's leader keeps in the metadata log, for a layer above. The cluster does not read it. */
+public interface MetadataBlob {
+    /** The term in which this node leads the metadata, with every earlier post applied. It may have been deposed. */
+    OptionalLong leadingTerm();
+
+    /** The newest post applied here, or no bytes. */
+    byte[] current();
+
+    /** Replaces the value. It takes effect only within {@code term}. On failure the outcome is unknown. */
+    CompletableFuture<Void> post(long term, byte[] value);
+}

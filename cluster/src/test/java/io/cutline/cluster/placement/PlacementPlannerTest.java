@@ -1,0 +1,315 @@
+package io.cutline.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupChange;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.data.Mapping;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Random histories of nodes and indices, with moves that end at random times. Every plan is checked as it is made. */
+class PlacementPlannerTest {
+    private static final int HISTORIES = Integer.getInteger("histories", 200);
+
+    private final long seed = Long.getLong("seed", new Random().nextLong());
+
+    @Test
+    void aNewIndexIsEvenAndCoversEachShardOnce() {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int run = 0; run < 2000; run++) {
+            int nodes = random.nextInt(1, random.nextBoolean() ? 10 : 200);
+            IndexSettings settings =
+                    new IndexSettings(random.nextInt(1, random.nextBoolean() ? 10 : 600), random.nextInt(4), 1);
+            World world = new World(random, nodes);
+            List<GroupInfo> groups = InitialPlacement.groups(world.state, settings, random);
+            String story = "seed %d: %s on %d nodes".formatted(seed, settings, nodes);
+            assertThat(groups.stream()
+                            .flatMapToInt(group ->
+                                    IntStream.range(0, group.shardCount()).map(i -> group.firstShard() + i))
+                            .toArray())
+                    .as(story)
+                    .isEqualTo(IntStream.range(0, settings.shards()).toArray());
+            assertThat(groups)
+                    .as(story)
+                    .allMatch(group -> group.shardCount() >= 1
+                            && group.shardCount() <= 100
+                            && Set.copyOf(group.members()).size() == Math.min(nodes, settings.replicas() + 1));
+            assertThat(world.gap(NodeCounts.replicas(groups.stream())))
+                    .as(story)
+                    .isLessThanOrEqualTo(1);
+            assertThat(world.gap(NodeCounts.leaders(groups.stream()))).as(story).isLessThanOrEqualTo(1);
+        }
+    }
+
+    @Test
+    void plansAreSafeAndComeToRestRepairedAndEven() {
+        for (long history = seed; history < seed + HISTORIES; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, random.nextInt(1, 9));
+            try {
+                for (int step = 0; step < 60; step++) {
+                    world.upset();
+                    world.plan();
+                    world.finishMoves(0.3);
+                }
+                world.calmDown();
+                world.assertRepairedAndEven();
+            } catch (AssertionError e) {
+                throw new AssertionError("with -Dseed=" + history + " in " + world.state, e);
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatIsBrieflyDownKeepsItsReplicas() {
+        World world = new World(new SplittableRandom(seed), 6);
+        world.createIndex(480, 2);
+        world.calmDown();
+        world.put(world.state.nodes().get("n2").asDown());
+        assertThat(world.plan()).as("seed %d", seed).isEmpty();
+        world.gone.add("n2");
+        assertThat(world.plan()).as("seed %d", seed).isNotEmpty();
+    }
+
+    @Test
+    void foundingVotersStayWhileTheyHaveYetToJoin() {
+        World world = new World(new SplittableRandom(seed), 3);
+        GroupInfo five = world.state.metadata().settledOn(List.of("n0", "n1", "n2", "n3", "n4"));
+        world.state = world.state.withChanges(List.of(new GroupChange(world.state.metadata(), five)));
+        assertThat(world.plan()).isEmpty();
+    }
+
+    @Test
+    void onSixNodesEachNodeAndOnePartnerHoldAllOfEveryIndex() {
+        World world = new World(new SplittableRandom(seed), 6);
+        List.of(480, 64, 8).forEach(shards -> world.createIndex(shards, 2));
+        world.calmDown();
+        for (String node : world.state.nodes().keySet()) {
+            assertThat(world.state.nodes().keySet())
+                    .as("seed %d", seed)
+                    .anyMatch(partner ->
+                            world.state.dataGroups().allMatch(group -> group.isOn(node) || group.isOn(partner)));
+        }
+    }
+
+    @Test
+    void manyIndicesShareFewSetsOfNodesAndNeedNoMove() {
+        World world = new World(new SplittableRandom(seed), 100);
+        for (int index = 0; index < 40; index++) {
+            world.createIndex(world.random.nextInt(1, 200), 2);
+        }
+        long laid = world.sets();
+        world.calmDown();
+        long rested = world.sets();
+        world.put(world.state.nodes().get("n50").withDraining(true));
+        world.calmDown();
+        System.out.printf(
+                "%d groups lie on %d sets, at rest on %d, after a drain on %d%n",
+                world.state.dataGroups().count(), laid, rested, world.sets());
+        assertThat(rested).as("seed %d", seed).isLessThanOrEqualTo(100);
+    }
+
+    @Test
+    void replicasAndVotersSpreadOverZonesAndGoBackAfterAnOutage() {
+        for (long history = seed; history < seed + 30; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, 0);
+            int nodes = random.nextInt(6, 40);
+            for (int i = 0; i < nodes; i++) {
+                world.put(new NodeInfo("n" + i, "", "", "", "z" + (i < 6 ? i / 2 : random.nextInt(3)), true, false));
+            }
+            world.createIndex(random.nextInt(1, 500), 2);
+            world.createIndex(random.nextInt(1, 20), 2);
+            Predicate<GroupInfo> spread = group ->
+                    group.members().stream().map(world.state::zoneOf).distinct().count() == 3;
+            assertThat(world.state.dataGroups()).as("seed %d", history).allMatch(spread);
+            world.calmDown();
+
+            for (NodeInfo node : world.state.nodes().values()) {
+                if (node.zone().equals("z1")) {
+                    world.put(node.asDown());
+                    world.gone.add(node.name());
+                }
+            }
+            world.settle();
+            assertThat(world.state.groups())
+                    .as("seed %d", history)
+                    .allMatch(group -> group.members().size() >= 3
+                            && group.members().stream().allMatch(world.state::isUp));
+            world.calmDown();
+            assertThat(world.state.groups()).as("seed %d", history).allMatch(spread);
+        }
+    }
+
+    private static final class World {
+        final RandomGenerator random;
+        final Set<String> gone = new TreeSet<>();
+        ClusterState state = new ClusterState(
+                1, Map.of(), Map.of(), ClusterState.EMPTY.metadata().settledOn(List.of("n0")));
+
+        World(RandomGenerator random, int nodes) {
+            this.random = random;
+            IntStream.range(0, nodes).forEach(_ -> addNode());
+        }
+
+        void addNode() {
+            put(new NodeInfo("n" + state.nodes().size(), "", "", "", "", true, false));
+        }
+
+        void put(NodeInfo node) {
+            Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+            nodes.put(node.name(), node);
+            state = state.withNodes(nodes);
+        }
+
+        void bringUp(NodeInfo node) {
+            gone.remove(node.name());
+            put(new NodeInfo(node.name(), "", "", "", node.zone(), true, node.draining()));
+        }
+
+        void createIndex(int shards, int replicas) {
+            if (!InitialPlacement.takers(state).isEmpty()) {
+                IndexSettings settings = new IndexSettings(shards, replicas, 1);
+                state = state.withIndex(new IndexInfo(
+                        "i" + state.indices().size(),
+                        new UUID(0, 0),
+                        0,
+                        false,
+                        settings,
+                        Mapping.EMPTY,
+                        InitialPlacement.groups(state, settings, random)));
+            }
+        }
+
+        void upset() {
+            NodeInfo node = state.nodes().get("n" + random.nextInt(state.nodes().size()));
+            switch (random.nextInt(14)) {
+                case 0 -> addNode();
+                case 1, 2 -> createIndex(random.nextInt(1, random.nextBoolean() ? 4 : 500), random.nextInt(3));
+                case 3 -> put(node.asDown());
+                case 4 -> {
+                    put(node.asDown());
+                    gone.add(node.name());
+                }
+                case 5 -> put(node.withDraining(!node.draining()));
+                case 6, 7, 8, 9 -> bringUp(node);
+                default -> {}
+            }
+        }
+
+        List<GroupChange> plan() {
+            List<GroupChange> changes = PlacementPlanner.plan(state, gone, random);
+            assertThat(changes).extracting(GroupChange::from).doesNotHaveDuplicates();
+            changes.forEach(change -> assertSafe(change.from(), change.to()));
+            NodeCounts arrivals = NodeCounts.of(changes.stream()
+                    .filter(change -> change.from().started() && change.from().shardCount() > 0)
+                    .flatMap(change -> change.to().target().stream()
+                            .filter(node -> !change.from().hosts().contains(node))));
+            assertThat(state.nodes().keySet())
+                    .allMatch(node -> arrivals.get(node) <= PlacementPlanner.MAX_ARRIVALS_PER_NODE);
+            state = state.withChanges(changes);
+            return changes;
+        }
+
+        void assertSafe(GroupInfo from, GroupInfo to) {
+            assertThat(to.target()).isNotEmpty().doesNotHaveDuplicates();
+            assertThat(InitialPlacement.takers(state))
+                    .containsAll(to.target().stream()
+                            .filter(node -> !from.hosts().contains(node))
+                            .toList());
+            if (from.started()) {
+                assertThat(to.id()).isEqualTo(from.id());
+                assertThat(to.members()).containsExactlyInAnyOrderElementsOf(from.members());
+                assertThat(to.hosts())
+                        .as("only a group's leader may let a replica go")
+                        .containsAll(from.hosts());
+                assertThat(to.target())
+                        .hasSizeGreaterThanOrEqualTo(Math.min(from.members().size(), 3));
+            } else {
+                assertThat(to.id()).isNotEqualTo(from.id());
+            }
+        }
+
+        /** A move can end when a majority of the members, and all the newcomers, are up. */
+        void finishMoves(double chance) {
+            state = state.withChanges(state.groups()
+                    .filter(group ->
+                            group.members().stream().filter(state::isUp).count() * 2
+                                    > group.members().size())
+                    .filter(group -> group.target().stream()
+                            .allMatch(node -> state.isUp(node)
+                                    || (group.started() && group.members().contains(node))))
+                    .filter(_ -> random.nextDouble() < chance)
+                    .map(group -> new GroupChange(group, group.settledOn(group.target())))
+                    .toList());
+        }
+
+        void calmDown() {
+            state.nodes().values().forEach(this::bringUp);
+            while (InitialPlacement.takers(state).size() < 3) {
+                addNode();
+            }
+            settle();
+        }
+
+        long sets() {
+            return state.dataGroups()
+                    .map(group -> Set.copyOf(group.members()))
+                    .distinct()
+                    .count();
+        }
+
+        void settle() {
+            int rounds = 0;
+            do {
+                finishMoves(1);
+                assertThat(++rounds).as("rounds of planning").isLessThan(500);
+            } while (!plan().isEmpty());
+        }
+
+        void assertRepairedAndEven() {
+            List<String> takers = InitialPlacement.takers(state);
+            assertThat(state.groups())
+                    .allMatch(group -> group.started() && !group.moving() && takers.containsAll(group.members()));
+            assertThat(state.metadata().members()).hasSize(InitialPlacement.votersAmong(takers.size()));
+            for (IndexInfo index : state.indices().values()) {
+                assertThat(index.groups())
+                        .allMatch(group ->
+                                group.members().size() == index.settings().replicas() + 1);
+                assertThat(gap(NodeCounts.replicas(index.groups().stream())))
+                        .as("replicas of " + index.name())
+                        .isLessThanOrEqualTo(1);
+                NodeCounts leaders = NodeCounts.leaders(index.groups().stream());
+                assertThat(index.groups())
+                        .as("no leader has two groups more than its follower")
+                        .allMatch(group -> group.members().stream()
+                                .allMatch(node -> leaders.get(group.target().getFirst()) - leaders.get(node) <= 1));
+            }
+            assertThat(gap(NodeCounts.replicas(state.dataGroups())))
+                    .as("all replicas")
+                    .isLessThanOrEqualTo(1);
+        }
+
+        int gap(NodeCounts tally) {
+            List<Integer> counts =
+                    InitialPlacement.takers(state).stream().map(tally::get).toList();
+            return Collections.max(counts) - Collections.min(counts);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.cutline.cluster.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.raft.ModelRaft.Bug;
+import io.cutline.simulation.Seeds;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The recovering-replica rule under crashes, old and empty disks, pauses, partitions, late messages and changes of voters. */
+class RecoverySimulationTest {
+    private static RecoveryStory settled(long seed, Bug bug) {
+        return new RecoveryStory(seed, bug, List.of(2, 3, 3, 3, 4, 5).get((int) (seed % 6)));
+    }
+
+    private static RecoveryStory moving(long seed, Bug bug) {
+        return new MovingStory(seed, bug, List.of(1, 2, 3, 3).get((int) (seed % 4)));
+    }
+
+    @Test
+    void nothingCommittedIsLostAndTheGroupRecovers() {
+        Seeds.run(300, seed -> assertThat(settled(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void nothingCommittedIsLostAndTheGroupRecoversWhileItsVotersChange() {
+        Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void aDiskThatWonARollCallIsLostAndFoundAgain() {
+        Seeds.run(20, seed -> assertThat(new FoundDiskStory(seed).run()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "NO_GATE",
+                "MARKER_NOT_COMMITTED",
+                "TRUSTED_ON_ADMISSION",
+                "ELECTION_BY_A_MAJORITY",
+                "RECOVERING_REPLICA_CONFIRMS"
+            })
+    void aPlantedBugIsCaught(Bug bug) {
+        assertCaught(bug, RecoverySimulationTest::settled, violation -> !violation.contains("recover"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "REFILLED_WITH_ITS_TIME_ALONE,lacks",
+        "NO_REPLICATION_LIMIT,recover",
+        "LOGGED_VOTERS_SUFFICE,replaced",
+        "STOPPED_VOTER_COUNTED,recover"
+    })
+    void aPlantedBugInAChangeOfVotersIsCaught(Bug bug, String symptom) {
+        assertCaught(bug, RecoverySimulationTest::moving, violation -> violation.contains(symptom));
+    }
+
+    private static void assertCaught(Bug bug, BiFunction<Long, Bug, RecoveryStory> story, Predicate<String> symptom) {
+        Optional<String> violation = LongStream.range(0, 3000)
+                .parallel()
+                .mapToObj(
+                        seed -> story.apply(seed, bug).run().filter(symptom).map(what -> "seed " + seed + ": " + what))
+                .flatMap(Optional::stream)
+                .findFirst();
+        System.out.println(bug + ": " + violation.orElse("not caught"));
+        assertThat(violation).isPresent();
+    }
+}

@@ -1,0 +1,143 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Vector;
+import io.cutline.exec.Engine;
+import io.cutline.exec.operator.BuildSide;
+import io.cutline.exec.operator.JoinTable;
+import io.cutline.plan.physical.DynamicFilterCosts;
+import io.cutline.plan.physical.Estimate;
+import io.cutline.plan.physical.KeyFilter;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.shard.BloomFilter;
+import io.cutline.shard.ScanSpec;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.ToDoubleFunction;
+
+/** Chooses which of the key sets that a scan is offered are sent, and whether exactly or as a filter. */
+final class DynamicFilterChoice {
+    /** Keys that outnumber the rows by this much cost more to send than the rows do to fetch. */
+    private static final int KEYS_PER_ROW = 8;
+
+    private static final int ALWAYS_WORTH_SENDING = 10_000;
+
+    private static final double NEARLY_ALL = 0.8;
+
+    private final Pipeline.Scan scan;
+    private final Engine.DynamicFilterMode travel;
+    private final ToDoubleFunction<ScanSpec> matches;
+    private final Map<KeyFilter, Vector> offered = new LinkedHashMap<>();
+    private final Map<KeyFilter, SentKeys.Filter> built = new HashMap<>();
+
+    /** @param matches estimates a scan's rows from a sample */
+    DynamicFilterChoice(
+            Pipeline.Scan scan,
+            IntFunction<BuildSide> tables,
+            Engine.DynamicFilterMode travel,
+            ToDoubleFunction<ScanSpec> matches) {
+        this.scan = scan;
+        this.travel = travel;
+        this.matches = matches;
+        double worthSending = ALWAYS_WORTH_SENDING
+                + KEYS_PER_ROW * scan.estimate().map(Estimate::rows).orElse(Double.POSITIVE_INFINITY);
+        for (KeyFilter key : scan.keys()) {
+            if (tables.apply(key.table()) instanceof JoinTable table) {
+                Vector values = table.distinct(key.key());
+                if (values.size() <= worthSending && !hasNull(values)) {
+                    offered.put(key, values);
+                }
+            }
+        }
+    }
+
+    /**
+     * Of the exact lists only the shortest may exceed the cap, since batching two would take a scan for each pair of batches.
+     *
+     * @param joinedOnWorkers the tables that workers would join if they were sent
+     * @param mostBytes of any one list
+     */
+    SentKeys choose(Set<Integer> joinedOnWorkers, int cap, long mostBytes) {
+        shortestFirst().stream()
+                .skip(1)
+                .filter(key -> isIdle(key, cap, joinedOnWorkers.contains(key.table())))
+                .forEach(offered::remove);
+        Set<Integer> unsent = new HashSet<>();
+        for (KeyFilter key : offered.keySet()) {
+            if (!unsent.contains(key.table()) && prefersFilter(key, joinedOnWorkers.contains(key.table()))) {
+                unsent.add(key.table());
+            }
+        }
+        SentKeys sent = new SentKeys(new LinkedHashMap<>(), new LinkedHashMap<>(), unsent);
+        boolean batched = false;
+        for (KeyFilter key : shortestFirst()) {
+            Vector values = offered.get(key);
+            boolean overCap = values.size() > cap;
+            if (unsent.contains(key.table()) || (overCap && batched) || values.sizeInBytes() > mostBytes) {
+                sent.filters().put(key, filterOf(key));
+            } else {
+                sent.lists().put(key, values.size());
+                batched |= overCap;
+            }
+        }
+        return sent;
+    }
+
+    private List<KeyFilter> shortestFirst() {
+        return offered.keySet().stream()
+                .sorted(Comparator.comparingInt(key -> offered.get(key).size()))
+                .toList();
+    }
+
+    /**
+     * A second long list keeps shards from reading by the first alone. That is not repaid if nearly every row passes it, or if the
+     * first passes fewer, and workers drop the rest anyway when they join.
+     */
+    private boolean isIdle(KeyFilter key, int cap, boolean joinedOnWorkers) {
+        if (travel != Engine.DynamicFilterMode.AUTO || offered.get(key).size() <= Math.max(cap, ALWAYS_WORTH_SENDING)) {
+            return false;
+        }
+        double passing = rowsPassing(key);
+        return (joinedOnWorkers && passing > rowsPassing(shortestFirst().getFirst()))
+                || passing > NEARLY_ALL * matches.applyAsDouble(scan.spec());
+    }
+
+    private boolean prefersFilter(KeyFilter key, boolean joinedOnWorkers) {
+        if (travel != Engine.DynamicFilterMode.AUTO) {
+            return travel == Engine.DynamicFilterMode.FILTER;
+        }
+        double affordableRows =
+                DynamicFilterCosts.rowsToBreakEven(scan, key, offered.get(key).size());
+        return affordableRows > 0 && (!joinedOnWorkers || rowsPassing(key) < affordableRows);
+    }
+
+    private double rowsPassing(KeyFilter key) {
+        var bloomPredicate =
+                new ScanSpec.BloomPredicate(key.column(), filterOf(key).bits());
+        return matches.applyAsDouble(scan.spec().withBloomPredicates(List.of(bloomPredicate)));
+    }
+
+    private SentKeys.Filter filterOf(KeyFilter key) {
+        return built.computeIfAbsent(key, _ -> {
+            Vector values = offered.get(key);
+            BloomFilter bits = new BloomFilter(values.size());
+            bits.addAll(values);
+            return new SentKeys.Filter(values.size(), bits);
+        });
+    }
+
+    /** A table has NULL among its keys only if NULL matches NULL, which neither a list nor a filter can say. */
+    private static boolean hasNull(Vector values) {
+        for (int row = 0; row < values.size(); row++) {
+            if (values.isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,141 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
+import io.cutline.exec.admission.Admission;
+import io.cutline.exec.exchange.ExchangeManager;
+import io.cutline.exec.exchange.Relay;
+import io.cutline.exec.spill.SpillFolder;
+import io.cutline.exec.task.Worker;
+import io.cutline.plan.physical.Binding;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.PhysicalPlanner;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.ShardStore;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
+public final class QueryEngine implements Engine, AutoCloseable {
+    /** This node's place in the cluster. */
+    public record Host(
+            Transport transport,
+            Scheduler scheduler,
+            Catalog catalog,
+            LocalShards shards,
+            ShardStore store,
+            Path spillFolder) {}
+
+    private final Coordinator coordinator;
+
+    public QueryEngine(Host host, EngineSettings settings, MeterRegistry meters) {
+        Memory memory = Memory.ofNode(settings.nodeMemoryBytes());
+        Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
+        SpillFolder spillFolder = new SpillFolder(host.spillFolder());
+        Worker worker = new Worker(
+                host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
+        worker.serve(host.transport());
+        Admission admission = new Admission(
+                settings.maxRunning(),
+                settings.maxQueued(),
+                memory,
+                settings.nodeMemoryBytes(),
+                settings.cores(),
+                host.scheduler());
+        coordinator = new Coordinator(
+                host,
+                settings,
+                new ExchangeManager(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
+                worker,
+                new SampleCache(),
+                admission,
+                Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("query-", 0).daemon().factory()),
+                accounts,
+                spillFolder,
+                meters.counter("cutline.query.restarts"),
+                meters.counter("cutline.scan.retries"),
+                meters.counter("cutline.scan.hedges"));
+        Relay relay = new Relay(
+                coordinator.exchanges(),
+                request -> worker.start(request, true),
+                coordinator.threads(),
+                accounts,
+                settings.pageBytes());
+        relay.serve();
+        host.transport().serve(JoinTask.RUN, (_, task) -> task.start(coordinator));
+        Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
+        Gauge.builder("cutline.query.spill", spillFolder::bytes)
+                .baseUnit("bytes")
+                .register(meters);
+        Gauge.builder("cutline.queries.running", admission::running).register(meters);
+        Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
+        Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
+        Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
+                .register(meters);
+    }
+
+    @Override
+    public Execution start(Query query) {
+        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), Subqueries::plan);
+    }
+
+    @Override
+    public List<String> explain(Query query) {
+        try (Memory memory = coordinator.accounts().get()) {
+            QueryControl control = new QueryControl();
+            Scans scans = new Scans(coordinator, query, control, memory, false);
+            PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
+            List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
+            lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
+            lines.addAll(new JoinTasks(coordinator, query, control, () -> {}).forecast(physicalPlan));
+            return lines;
+        }
+    }
+
+    @Override
+    public Memory newAccount() {
+        return coordinator.accounts().get();
+    }
+
+    /** Scans one index at the query's cut, in place of the query's plan. */
+    public Execution scan(Query query, String index, ScanSpec spec) {
+        Pipeline pipeline =
+                new Pipeline(new Pipeline.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
+        return new QueryRun(
+                coordinator, query, coordinator.admission().forQuery(), _ -> new PhysicalPlan(List.of(), pipeline));
+    }
+
+    /** About how many rows a query without parameters would give. */
+    public double estimateRows(Query query) {
+        try (Memory memory = coordinator.accounts().get()) {
+            Scans scans = new Scans(coordinator, query, new QueryControl(), memory, false);
+            return PhysicalPlanner.estimate(query.plan(), new Binding(List.of(), 0), scans)
+                    .rows();
+        }
+    }
+
+    /** Pings a node, and says for how long it has been leaving pings unanswered. */
+    public Duration silenceOf(String node) {
+        return coordinator.exchanges().silenceOf(node);
+    }
+
+    @Override
+    public void close() {
+        coordinator.threads().shutdown();
+        coordinator.worker().close();
+    }
+}

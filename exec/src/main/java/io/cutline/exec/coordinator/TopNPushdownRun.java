@@ -1,0 +1,130 @@
+package io.cutline.exec.coordinator;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.RowOrder;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.HashBuilder;
+import io.cutline.exec.operator.JoinTable;
+import io.cutline.exec.operator.Sink;
+import io.cutline.plan.physical.PhysicalPlan;
+import io.cutline.plan.physical.Pipeline;
+import io.cutline.plan.physical.Step;
+import io.cutline.plan.physical.TopNPushdown;
+import io.cutline.shard.BloomFilter;
+import io.cutline.shard.ScanSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Makes the tries of one {@link TopNPushdown}. For the query's own thread. */
+final class TopNPushdownRun {
+    /** One common key that a Bloom filter passes by mistake could fill the list of candidates. So filters get room for more keys than are expected. */
+    private static final int SPARE_KEYS = 1024;
+
+    private final TopNPushdown candidates;
+    private final PhysicalPlan.Table table;
+    private final PipelineRunner pipelines;
+    private final Scans scans;
+    private final Context context;
+    private final List<ScanSpec.BloomPredicate> bloomPredicates = new ArrayList<>();
+
+    TopNPushdownRun(
+            TopNPushdown candidates,
+            PhysicalPlan physicalPlan,
+            PipelineRunner pipelines,
+            Scans scans,
+            Context context) {
+        this.candidates = candidates;
+        this.table = physicalPlan.tables().get(candidates.table());
+        this.pipelines = pipelines;
+        this.scans = scans;
+        this.context = context;
+    }
+
+    /** Gives the sink all its rows and says so, or gives it none. It does not finish the sink. */
+    boolean answer(Sink out) {
+        try (Memory held = context.memory().part()) {
+            for (TopNPushdown.Try attempt : candidates.tries()) {
+                if (attempt.bloomFiltered() && bloomPredicates.isEmpty() && !sketch(held)) {
+                    return false;
+                }
+                if (answer(attempt, out)) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
+    /** False if a side turns out to have so few keys that they had better drive. */
+    private boolean sketch(Memory held) {
+        for (TopNPushdown.Sketch sketch : candidates.sketches()) {
+            BloomFilter filter = new BloomFilter(sketch.expectedKeys() * 3 / 2 + SPARE_KEYS);
+            if (!held.trySet(held.used() + filter.sizeInBytes())) {
+                return false;
+            }
+            AtomicLong keys = new AtomicLong();
+            pipelines.run(sketch.hashes(), rows -> {
+                filter.addHashes(((LongVector) rows.column(0)).values());
+                keys.addAndGet(rows.rows());
+                return true;
+            });
+            if (keys.get() < sketch.leastKeys()) {
+                return false;
+            }
+            bloomPredicates.add(new ScanSpec.BloomPredicate(sketch.column(), filter));
+        }
+        return true;
+    }
+
+    /** Rows that had to go to disk have lost their order, and count as a failed try. */
+    private boolean answer(TopNPushdown.Try attempt, Sink out) {
+        Step.Sort sort = lastSort(table.pipeline());
+        Step.Sort joinedSort = lastSort(candidates.joined());
+        try (HashBuilder best = new HashBuilder(sort.types(), List.of(), context);
+                HashBuilder joined = new HashBuilder(joinedSort.types(), List.of(), context)) {
+            List<Step> steps = List.of(new Step.Sort(sort.types(), sort.keys(), attempt.rows()));
+            scans.run(
+                    (Pipeline.Scan) table.pipeline().source(),
+                    attempt.bloomFiltered() ? bloomPredicates : List.of(),
+                    steps,
+                    context,
+                    best);
+            if (!(best.table() instanceof JoinTable listed)) {
+                return false;
+            }
+            pipelines.runWith(candidates.table(), best, candidates.joined(), joined);
+            boolean nothingLeftOut = listed.rows().rows() < attempt.rows();
+            if (joined.table() instanceof JoinTable found
+                    && (nothingLeftOut || endsBefore(found.rows(), joinedSort, listed.rows(), sort))) {
+                context.emit(found.rows(), out);
+                return true;
+            }
+            return false;
+        }
+    }
+
+    /** A row that was left out may tie with the last candidate, so only what is strictly before that is safe. */
+    private static boolean endsBefore(Batch found, Step.Sort foundOrder, Batch listed, Step.Sort listedOrder) {
+        if (found.rows() < foundOrder.keep()) {
+            return false;
+        }
+        for (int i = 0; i < listedOrder.keys().size(); i++) {
+            SortKey key = listedOrder.keys().get(i);
+            Vector ours = found.column(foundOrder.keys().get(i).column());
+            int order = RowOrder.compare(key, ours, found.rows() - 1, listed.column(key.column()), listed.rows() - 1);
+            if (order != 0) {
+                return order < 0;
+            }
+        }
+        return foundOrder.keys().isEmpty();
+    }
+
+    private static Step.Sort lastSort(Pipeline pipeline) {
+        return (Step.Sort) pipeline.steps().getLast();
+    }
+}

@@ -1,0 +1,32 @@
+package io.cutline.exec.exchange;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Runs tasks one at a time and never one inside another, on whichever thread brings a task while none is running. */
+final class SerialExecutor implements Executor {
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger unfinished = new AtomicInteger();
+    private final Consumer<Throwable> onFailure;
+
+    SerialExecutor(Consumer<Throwable> onFailure) {
+        this.onFailure = onFailure;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        if (unfinished.getAndIncrement() == 0) {
+            do {
+                try {
+                    tasks.remove().run();
+                } catch (RuntimeException | Error e) {
+                    onFailure.accept(e);
+                }
+            } while (unfinished.decrementAndGet() > 0);
+        }
+    }
+}

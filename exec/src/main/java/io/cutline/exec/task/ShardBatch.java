@@ -1,0 +1,196 @@
+package io.cutline.exec.task;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.exec.operator.Context;
+import io.cutline.exec.operator.RowCollector;
+import io.cutline.exec.operator.Sink;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.ShardReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shards that one thread scans together, for one key batch, into one set of operators. */
+record ShardBatch(List<Readers.Position> shards) {
+    private static final long MOST_DOCUMENTS = 2_500_000;
+
+    /**
+     * @param rest what remains of these shards, as a slice of its own
+     * @param overflowed whether a page was too small for the result
+     */
+    record Outcome(List<Batch> rows, List<Readers.Position> rest, long docsVisited, boolean overflowed) {}
+
+    /**
+     * Few slices, since shards that are scanned together share their aggregation and their sort. A group stays whole, or is cut
+     * in halves and so on, so that the store sees the same sets of shards again and can keep projections of them.
+     */
+    static List<ShardBatch> of(List<Readers.Position> positions, int leastSlices) {
+        return of(positions, leastSlices, MOST_DOCUMENTS);
+    }
+
+    /** @param mostOfOneGroup the documents beyond which a group is cut */
+    static List<ShardBatch> of(List<Readers.Position> positions, int leastSlices, long mostOfOneGroup) {
+        int mostShards = Math.ceilDiv(positions.size(), leastSlices);
+        List<ShardBatch> slices = new ArrayList<>();
+        int from = 0;
+        for (int to = 1; to <= positions.size(); to++) {
+            if (to == positions.size() || !belongTogether(positions.get(from), positions.get(to))) {
+                new ShardBatch(positions.subList(from, to)).addTo(slices, mostShards, mostOfOneGroup);
+                from = to;
+            }
+        }
+        return slices;
+    }
+
+    private static boolean belongTogether(Readers.Position one, Readers.Position other) {
+        return one.reader().group() == other.reader().group()
+                && one.cursor().batch() == other.cursor().batch();
+    }
+
+    private void addTo(List<ShardBatch> slices, int mostShards, long mostOfOneGroup) {
+        if (shards.size() > 1 && !fits(mostShards, mostOfOneGroup)) {
+            new ShardBatch(shards.subList(0, shards.size() / 2)).addTo(slices, mostShards, mostOfOneGroup);
+            new ShardBatch(shards.subList(shards.size() / 2, shards.size())).addTo(slices, mostShards, mostOfOneGroup);
+            return;
+        }
+        if (!slices.isEmpty() && slices.getLast().batch() == batch()) {
+            ShardBatch both = new ShardBatch(new ArrayList<>(slices.getLast().shards()));
+            both.shards().addAll(shards);
+            if (both.fits(mostShards, MOST_DOCUMENTS)) {
+                slices.set(slices.size() - 1, both);
+                return;
+            }
+        }
+        slices.add(this);
+    }
+
+    private boolean fits(int mostShards, long mostDocuments) {
+        return shards.size() <= mostShards && documents() <= mostDocuments;
+    }
+
+    private long documents() {
+        return shards.stream().mapToLong(Readers.Position::documents).sum();
+    }
+
+    private int batch() {
+        return shards.getFirst().cursor().batch();
+    }
+
+    private List<ShardReader> readers() {
+        return shards.stream().map(Readers.Position::reader).toList();
+    }
+
+    Sample sample(Scanner scanner) {
+        return Sample.take(scanner, readers(), documents());
+    }
+
+    /** Leaves the context's memory charged for the rows. */
+    Outcome run(OpenFragment fragment, Context context, boolean ordered, long pageBytes) {
+        Scanner scanner = fragment.scanner(batch());
+        if (fragment.fragment().goal() == Fragment.Goal.SAMPLE) {
+            return new Outcome(List.of(sample(scanner).toRow()), List.of(), 0, false);
+        }
+        // What the scan holds for a moment does not count towards the page.
+        try (Memory reading = fragment.memory().part()) {
+            Feed feed = new Feed(fragment, batch(), context, reading, pageBytes);
+            return ordered || fragment.streams() ? inOrder(scanner, feed) : inAnyOrder(scanner, feed);
+        }
+    }
+
+    /** All or nothing, since no cursor can say which rows an unordered scan has passed. */
+    private Outcome inAnyOrder(Scanner scanner, Feed feed) {
+        long visited = scanner.scanAll(readers(), feed.fragment.firstSortKey(), feed);
+        if (feed.isFull()) {
+            return new Outcome(List.of(), shards, visited, true);
+        }
+        List<Readers.Position> rest = new ArrayList<>();
+        shards.forEach(shard -> feed.addNextBatch(shard, rest));
+        return new Outcome(feed.finish(), rest, visited, false);
+    }
+
+    private Outcome inOrder(Scanner scanner, Feed feed) {
+        List<Readers.Position> rest = new ArrayList<>();
+        long visited = 0;
+        for (Readers.Position shard : shards) {
+            feed.throughSeqNo = shard.cursor().afterSeqNo();
+            if (feed.wanted && !feed.isFull()) {
+                feed.context.checkpoint().run();
+                visited += scanner.scan(shard.reader(), feed.throughSeqNo, feed);
+                feed.reading.set(0);
+            }
+            if (feed.isFull()) {
+                rest.add(shard.at(shard.cursor().after(feed.throughSeqNo)));
+            } else {
+                feed.addNextBatch(shard, rest);
+            }
+        }
+        boolean full = feed.isFull();
+        return new Outcome(feed.finish(), rest, visited, full);
+    }
+
+    /** Takes a scan's rows into the fragment's steps, until those want no more or hold a page's worth. */
+    private static final class Feed implements Scanner.Rows, Scanner.Pages {
+        private final OpenFragment fragment;
+        private final Context context;
+        private final long pageBytes;
+        private final Memory reading;
+        private final RowCollector output;
+        private final Sink first;
+        private boolean wanted = true;
+        private boolean overPage;
+        private long throughSeqNo;
+
+        Feed(OpenFragment fragment, int batch, Context context, Memory reading, long pageBytes) {
+            this.fragment = fragment;
+            this.reading = reading;
+            this.context = context;
+            this.pageBytes = pageBytes;
+            output = new RowCollector(context.memory());
+            first = fragment.open(batch, context, output);
+        }
+
+        @Override
+        public boolean accept(Batch rows) {
+            context.checkpoint().run();
+            if (rows.rows() > 0) {
+                wanted = first.accept(rows);
+                overPage = context.memory().used() > pageBytes;
+                fragment.tighten(first.bound());
+            }
+            return wanted && !overPage;
+        }
+
+        @Override
+        public boolean accept(Batch rows, long through) {
+            throughSeqNo = through;
+            return accept(rows);
+        }
+
+        @Override
+        public Object bound() {
+            return fragment.tighten(null);
+        }
+
+        @Override
+        public MemoryAccount memory() {
+            return context.account(reading);
+        }
+
+        boolean isFull() {
+            return wanted && overPage;
+        }
+
+        /** Steps that want no more have reached the query's LIMIT, so later batches are not needed either. */
+        void addNextBatch(Readers.Position shard, List<Readers.Position> rest) {
+            if (wanted && shard.cursor().batch() + 1 < fragment.batchCount()) {
+                rest.add(shard.at(shard.cursor().nextBatch()));
+            }
+        }
+
+        List<Batch> finish() {
+            first.finish();
+            return output.batches();
+        }
+    }
+}

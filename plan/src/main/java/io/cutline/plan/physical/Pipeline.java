@@ -1,0 +1,68 @@
+package io.cutline.plan.physical;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.wire.Tag;
+import io.cutline.shard.ScanSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Rows from a source, passed through steps. */
+public record Pipeline(Source source, List<Step> steps) {
+    public sealed interface Source permits Scan, Values, Union, Replay, TopNPushdown {}
+
+    /**
+     * @param keys filters that may be left out, since the joins that they come from compare the real keys
+     * @param extent present if only a part of the index is read, for one task of a {@link PartitionedJoin}
+     */
+    @Tag(0)
+    public record Scan(
+            String index, ScanSpec spec, List<KeyFilter> keys, Optional<Estimate> estimate, Optional<Extent> extent)
+            implements Source {}
+
+    public sealed interface Extent {}
+
+    /** Those from {@code from}, and below {@code to}. */
+    @Tag(0)
+    public record Shards(int from, int to) implements Extent {}
+
+    /**
+     * What lies beyond these cursors. Such a scan may stop early, and another node may go on from where it did. So its keys
+     * travel only as filters: which batch a key falls in depends on the order in which its table was filled.
+     */
+    @Tag(1)
+    public record Rest(List<ShardCursor> cursors) implements Extent {}
+
+    @Tag(1)
+    public record Values(Batch rows) implements Source {}
+
+    @Tag(2)
+    public record Union(List<Pipeline> inputs) implements Source {}
+
+    /** The rows of a table. */
+    @Tag(3)
+    public record Replay(int table) implements Source {}
+
+    Pipeline(Source source) {
+        this(source, List.of());
+    }
+
+    Pipeline then(Step step) {
+        return then(List.of(step));
+    }
+
+    /** What shrinks the rows of a union is also done within each of its inputs, where the workers can do it. */
+    Pipeline then(List<Step> more) {
+        List<Step> longer = Stream.concat(steps.stream(), more.stream()).toList();
+        if (source instanceof Union union && steps.stream().allMatch(StageSplit::isLocal)) {
+            Optional<StageSplit> halves = StageSplit.before(longer, steps.size());
+            if (halves.isPresent()) {
+                List<Pipeline> inputs = union.inputs().stream()
+                        .map(input -> input.then(halves.get().onWorkers()))
+                        .toList();
+                return new Pipeline(new Union(inputs), halves.get().onCoordinator());
+            }
+        }
+        return new Pipeline(source, longer);
+    }
+}

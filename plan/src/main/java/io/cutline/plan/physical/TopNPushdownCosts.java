@@ -1,0 +1,125 @@
+package io.cutline.plan.physical;
+
+import io.cutline.plan.logical.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Whether a {@link TopNPushdown} pays, and how long to make it. Costs are nanoseconds of CPU, and only their ratios matter. See
+ * {@code journal/top-k.md}.
+ */
+final class TopNPushdownCosts {
+    /** A row of a table goes to the coordinator and out again, and each worker looks up its key. */
+    private static final double PER_TABLE_ROW = 1500;
+
+    private static final double PER_CANDIDATE = 3000;
+    /** A top-N pushdown looks into every segment and memtable, where a short list of keys reads a few projections. */
+    private static final double PER_SHARD = 10_000;
+
+    private static final double PER_SKETCH = 700_000;
+    private static final double PER_SKETCHED_KEY = 100;
+    private static final double PER_BLOOM_FILTERED_ROW = 30;
+
+    private static final int MOST_ROWS = 100_000;
+    private static final int MOST_SKETCHED_KEYS = 2_000_000;
+    private static final int SPARE_ROWS = 8;
+    private static final int GROWTH = 8;
+
+    /** A scan that gives every value with which {@code output} of the sorted scan can be joined, and perhaps others. */
+    record Keys(int output, Plan.Scan scan, double rows, double possible) {}
+
+    private record Priced(TopNPushdown.Try attempt, double cost) {}
+
+    private final long wanted;
+    private final List<Keys> keys = new ArrayList<>();
+    private final double sortedRows;
+    private final int shards;
+    /** The share of the sorted scan's rows that survive the joins. */
+    private final double surviving;
+
+    private double wholeCost;
+
+    /** @param lineage of the first sort key in {@code input} */
+    TopNPushdownCosts(Plan input, Lineage lineage, long wanted, Estimates estimates) {
+        this.wanted = wanted;
+        Estimate sorted = estimates.of(lineage.scan(), List.of());
+        shards = sorted.shards();
+        sortedRows = Math.max(1, sorted.rows());
+        surviving = Math.min(1, estimates.of(input, List.of()).rows() / sortedRows);
+        for (Lineage.Partner partner : lineage.partners()) {
+            wholeCost += PER_TABLE_ROW
+                    * Math.min(
+                            sortedRows, estimates.of(partner.plan(), List.of()).rows());
+            partner.required()
+                    .forEach((output, column) -> Lineage.of(partner.plan(), column)
+                            .ifPresent(source -> {
+                                Estimate size = estimates.of(source.scan(), List.of());
+                                double possible = Math.min(size.documents(), sorted.documents());
+                                if (size.rows() < Math.min(possible / 2, MOST_SKETCHED_KEYS)) {
+                                    keys.add(new Keys(output, only(source, column), size.rows(), possible));
+                                }
+                            }));
+        }
+    }
+
+    private static Plan.Scan only(Lineage source, int column) {
+        Plan.Scan scan = source.scan();
+        return new Plan.Scan(
+                scan.index(),
+                scan.columns(),
+                scan.filter(),
+                List.of(scan.output().get(source.columns().get(column))));
+    }
+
+    /** Those that are worth a sketch. */
+    List<Keys> keys() {
+        return keys;
+    }
+
+    /** The number of keys at which sending them exactly costs as much as sifting does. */
+    long leastKeys(Keys some) {
+        return (long) Math.sqrt(PER_BLOOM_FILTERED_ROW * (double) wanted * some.possible() / PER_TABLE_ROW);
+    }
+
+    /** The cheapest first. Together they cost no more than the whole join, so wrong guesses at most double its cost. */
+    List<TopNPushdown.Try> tries() {
+        List<Priced> all = new ArrayList<>(List.of(price(false, 1), price(false, GROWTH)));
+        if (!keys.isEmpty()) {
+            all.addAll(List.of(price(true, 1), price(true, GROWTH)));
+        }
+        all.sort(Comparator.comparingDouble(Priced::cost));
+        List<TopNPushdown.Try> tries = new ArrayList<>();
+        double spent = 0;
+        for (Priced next : all) {
+            spent += next.cost();
+            if (spent < wholeCost) {
+                tries.add(next.attempt());
+            }
+        }
+        return tries;
+    }
+
+    /** A sifted try, whatever it costs. */
+    TopNPushdown.Try bloomFiltered() {
+        return price(true, 1).attempt();
+    }
+
+    private Priced price(boolean bloomFiltered, int growth) {
+        double passing = 1;
+        double cost = PER_SHARD * shards;
+        for (Keys some : bloomFiltered ? keys : List.<Keys>of()) {
+            passing *= some.rows() / some.possible();
+            cost += PER_SKETCH + PER_SKETCHED_KEY * some.rows();
+        }
+        // The less of the selecting that sketches do, the more depends on estimates and on an even spread of keys.
+        double share = Math.min(1, surviving / passing);
+        double rows = growth * ((double) wanted + SPARE_ROWS) * ((bloomFiltered ? 3.05 : 3.25) - 2 * share) / share;
+        cost += PER_CANDIDATE * (rows - (double) wanted)
+                + (bloomFiltered ? PER_BLOOM_FILTERED_ROW * rows / passing : 0);
+        boolean useful = rows <= Math.min(MOST_ROWS, sortedRows * passing);
+        return new Priced(
+                new TopNPushdown.Try(Math.clamp((long) rows, 1, MOST_ROWS), bloomFiltered),
+                useful ? cost : Double.POSITIVE_INFINITY);
+    }
+}

@@ -1,0 +1,231 @@
+package io.cutline.server.pg;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.server.net.ClientGone;
+import io.cutline.server.pg.Output.Signal;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers one client's messages, from the end of its greeting until it leaves. */
+final class PgConnection {
+    private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
+    private static final int MAX_MESSAGE_BYTES = 64 << 20;
+    private static final String MESSAGE_TYPES = "QPBDECHSXFdcf";
+
+    private enum State {
+        /** The client has been told that we are ready, and has sent nothing since. */
+        READY,
+        BUSY,
+        /** An extended query failed, so messages are dropped until its Sync. */
+        SKIPPING
+    }
+
+    private final Session session;
+    private final Input in;
+    private final Output out;
+    private final Portals portals = new Portals();
+    private Map<String, String> reported = Map.of();
+    private State state = State.BUSY;
+
+    /** The text in hand, which an error's position points into. */
+    private String sql = "";
+
+    /** The session sees a cancel only while it is blocked. This catches one that comes between its calls. */
+    private volatile boolean cancelled;
+
+    PgConnection(Session session, Input in, Output out) {
+        this.session = session;
+        this.in = in;
+        this.out = out;
+    }
+
+    /** Throws if the stream can be read no further. The caller then closes the session, and with it every result. */
+    void run() {
+        ready();
+        for (char type = in.type(); type != 'X'; type = in.type()) {
+            if (MESSAGE_TYPES.indexOf(type) < 0) {
+                throw ErrorCode.PROTOCOL_VIOLATION.error("invalid frontend message type ", (int) type);
+            }
+            if (state == State.READY) {
+                cancelled = false;
+                state = State.BUSY;
+            }
+            Message message = in.message(MAX_MESSAGE_BYTES);
+            if (state == State.BUSY) {
+                attempt(type, message);
+            }
+            if (type == 'S' || (state == State.BUSY && isSimple(type))) {
+                ready();
+            }
+        }
+    }
+
+    /** From any thread. */
+    void cancel() {
+        cancelled = true;
+        session.cancel();
+    }
+
+    private void attempt(char type, Message message) {
+        try {
+            switch (type) {
+                case 'Q' -> query(message.string());
+                case 'P' -> parse(message);
+                case 'B' -> bind(message);
+                case 'D' -> describe(message.character(), message.string());
+                case 'E' -> execute(portals.get(message.string()), message.int32());
+                case 'C' -> close(message.character(), message.string());
+                case 'H' -> out.flush();
+                case 'F' -> throw ErrorCode.UNSUPPORTED.error("the fast-path function call is not supported");
+                // Sync is answered by the caller. The protocol has us ignore what is left of a COPY that was refused.
+                default -> {}
+            }
+        } catch (ClientGone gone) {
+            throw gone;
+        } catch (RuntimeException | StackOverflowError e) {
+            fail(CutlineException.of(e));
+            state = isSimple(type) ? State.BUSY : State.SKIPPING;
+        }
+    }
+
+    private void query(String text) {
+        sql = text;
+        portals.close("");
+        Iterator<Result> results = session.run(text);
+        if (!results.hasNext()) {
+            out.signal(Signal.EMPTY_QUERY);
+        }
+        while (results.hasNext()) {
+            Session.Status before = session.status();
+            Result result = results.next();
+            try (Cursor cursor = new Cursor(result, Formats.TEXT)) {
+                result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
+                cursor.send(out, Long.MAX_VALUE, session.timeZone(), this::checkpoint);
+            }
+            closePortalsIfEnded(before);
+        }
+    }
+
+    private void parse(Message message) {
+        String name = message.string();
+        sql = message.string();
+        List<Optional<PgType>> declared = new ArrayList<>();
+        for (int count = message.uint16(); count > 0; count--) {
+            declared.add(PgType.declared(message.int32()));
+        }
+        if (name.isEmpty()) {
+            session.forget(name);
+        }
+        session.remember(name, Statement.prepare(session, sql, declared));
+        out.signal(Signal.PARSE_COMPLETE);
+    }
+
+    private void bind(Message message) {
+        String name = message.string();
+        Statement statement = recall(message.string());
+        List<Object> values = Parameters.read(message, statement, session.timeZone());
+        Formats formats = message.formats();
+        statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
+        portals.add(name, new Portal(statement, values, formats));
+        out.signal(Signal.BIND_COMPLETE);
+    }
+
+    private void describe(char kind, String name) {
+        if (isPortal(kind)) {
+            Portal portal = portals.get(name);
+            describeRows(portal.statement(), portal.formats());
+        } else {
+            Statement statement = recall(name);
+            out.parameterDescription(statement.wireTypes());
+            describeRows(statement, Formats.TEXT);
+        }
+    }
+
+    private void describeRows(Statement statement, Formats formats) {
+        statement
+                .columns()
+                .ifPresentOrElse(columns -> out.rowDescription(columns, formats), () -> out.signal(Signal.NO_DATA));
+    }
+
+    private void execute(Portal portal, int maxRows) {
+        if (portal.statement().isEmpty()) {
+            out.signal(Signal.EMPTY_QUERY);
+            return;
+        }
+        sql = portal.statement().sql();
+        Session.Status before = session.status();
+        checkpoint();
+        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
+        closePortalsIfEnded(before);
+    }
+
+    private void close(char kind, String name) {
+        if (isPortal(kind)) {
+            portals.close(name);
+        } else {
+            session.forget(name);
+        }
+        out.signal(Signal.CLOSE_COMPLETE);
+    }
+
+    private void ready() {
+        if (session.status() == Session.Status.IDLE) {
+            portals.closeAll();
+        }
+        Map<String, String> settings = session.reportedSettings();
+        if (!settings.equals(reported)) {
+            settings.forEach((name, value) -> {
+                if (!value.equals(reported.get(name))) {
+                    out.parameterStatus(name, value);
+                }
+            });
+            reported = settings;
+        }
+        state = State.READY;
+        out.ready(session.status());
+    }
+
+    private void fail(CutlineException failure) {
+        if (failure.code() == ErrorCode.INTERNAL) {
+            LOG.error("a statement failed", failure);
+        }
+        session.fail();
+        portals.closeAll();
+        out.error("ERROR", failure, sql);
+    }
+
+    private void closePortalsIfEnded(Session.Status before) {
+        if (before != Session.Status.IDLE && session.status() == Session.Status.IDLE) {
+            portals.closeAll();
+        }
+    }
+
+    private void checkpoint() {
+        if (cancelled) {
+            throw ErrorCode.CANCELLED.error("canceling statement due to user request");
+        }
+    }
+
+    private Statement recall(String name) {
+        return (Statement) session.recall(name);
+    }
+
+    private static boolean isSimple(char type) {
+        return type == 'Q' || type == 'F';
+    }
+
+    private static boolean isPortal(char kind) {
+        if (kind != 'P' && kind != 'S') {
+            throw ErrorCode.PROTOCOL_VIOLATION.error("expected P or S, but got ", (int) kind);
+        }
+        return kind == 'P';
+    }
+}

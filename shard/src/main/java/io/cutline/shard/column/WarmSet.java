@@ -1,0 +1,41 @@
+package io.cutline.shard.column;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
+import io.cutline.core.wire.Tags;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.stream.Collectors;
+
+/** The columns that scans ask of an index, as text that a commit can carry, so that a replica that opens need not wait to be asked. */
+public final class WarmSet {
+    private WarmSet() {}
+
+    public static String of(ColumnCache cache, UUID index) {
+        return cache.askedFields(index).stream()
+                .map(field -> String.join(
+                        " ",
+                        URLEncoder.encode(field.column().name(), StandardCharsets.UTF_8),
+                        String.valueOf(Tags.of(field.column().type())),
+                        String.valueOf(field.wantsPostings()),
+                        String.valueOf(field.column().fullText())))
+                .collect(Collectors.joining("\n"));
+    }
+
+    /** Asks for them again. */
+    public static void renew(ColumnCache cache, UUID index, String warmSet) {
+        warmSet.lines().map(line -> line.split(" ", -1)).forEach(warmColumn -> {
+            boolean fullText = warmColumn.length > 3 && Boolean.parseBoolean(warmColumn[3]);
+            Column column = new Column(
+                    URLDecoder.decode(warmColumn[0], StandardCharsets.UTF_8),
+                    Tags.constant(Type.class, Integer.parseInt(warmColumn[1])),
+                    fullText);
+            SharedField field = cache.field(index, column);
+            if (Boolean.parseBoolean(warmColumn[2])) {
+                field.wantPostings();
+            }
+        });
+    }
+}

@@ -1,0 +1,200 @@
+package io.cutline.shard.part;
+
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.value.Words;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.column.RowSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.index.IndexableField;
+import org.apache.lucene.util.BytesRef;
+
+/** The newest writes of a shard, in memory and readable at once. One thread appends, under the shard's write lock. */
+public final class Memtable extends Part {
+    private static final int BYTES_PER_ENTRY = 80;
+
+    /** A row's number, or the complement of a place in {@code tombstones}. */
+    private final IdTable newest = new IdTable(entry -> entry(entry).idBytes());
+
+    /** Packed as documents whose one value is the time of deletion. */
+    private final List<Document> tombstones = new ArrayList<>();
+
+    private final Map<String, MemtableTerms> terms = new ConcurrentHashMap<>();
+    private volatile Document[] documents = new Document[16];
+    private volatile int rows;
+    private volatile Mapping mapping = Mapping.EMPTY;
+    private volatile long bytes;
+
+    public Memtable(ColumnCache cache, int shard, MappingHistory history) {
+        super(cache, shard, history);
+    }
+
+    public void add(Document document, Mapping writtenUnder) {
+        int row = rows;
+        if (writtenUnder.isNewerThan(mapping)) {
+            mapping = writtenUnder;
+        }
+        if (row == documents.length) {
+            documents = Arrays.copyOf(documents, 2 * row);
+        }
+        documents[row] = document;
+        rows = row + 1;
+        enter(document, row);
+    }
+
+    public void add(Newest.Tombstone tombstone) {
+        Object[] deletedAt = {tombstone.deletedAtMillis()};
+        tombstones.add(new Document(tombstone.id(), tombstone.version(), BytesRef.EMPTY_BYTES, deletedAt));
+        enter(tombstones.getLast(), ~(tombstones.size() - 1));
+    }
+
+    private void enter(Document document, int entry) {
+        newest.put(document.idBytes(), entry);
+        bytes = bytes() + BYTES_PER_ENTRY + document.sizeInBytes();
+    }
+
+    private Document entry(int entry) {
+        return entry >= 0 ? documents[entry] : tombstones.get(~entry);
+    }
+
+    private static Newest.Tombstone unpack(Document tombstone) {
+        return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
+    }
+
+    /** About how much heap the writes take. 0 only if there is none. */
+    public long bytes() {
+        return bytes;
+    }
+
+    /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
+    public Iterator<List<IndexableField>> toLucene() {
+        Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
+                .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
+                .mapToObj(i -> unpack(tombstones.get(i)));
+        SegmentLayout layout = new SegmentLayout(mapping);
+        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), standing.map(layout::fields))
+                .iterator();
+    }
+
+    @Override
+    public int rows() {
+        return rows;
+    }
+
+    @Override
+    public boolean isSealed() {
+        return false;
+    }
+
+    @Override
+    public long seqNo(int row) {
+        return documents[row].seqNo();
+    }
+
+    @Override
+    public int rowsThrough(long seqNo) {
+        int high = rows;
+        if (high == 0 || seqNo < seqNo(0)) {
+            return 0;
+        }
+        // Readers are seldom far behind, so look back in growing steps before bisecting.
+        int low = high - 1;
+        for (int step = 1; seqNo(low) > seqNo; step *= 2) {
+            high = low;
+            low = Math.max(0, low - step);
+        }
+        while (low + 1 < high) {
+            int middle = (low + high) >>> 1;
+            if (seqNo(middle) <= seqNo) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return high;
+    }
+
+    @Override
+    public Newest newest(BytesRef id) {
+        int entry = newest.get(id);
+        if (entry == IdTable.NONE) {
+            return null;
+        }
+        return entry >= 0 ? new Newest.Row(entry(entry).version(), this, entry) : unpack(entry(entry));
+    }
+
+    @Override
+    Sources sources() {
+        return row -> BytesRef.deepCopyOf(documents[row].source()).bytes;
+    }
+
+    @Override
+    int readStoredText(String column, int[] picked, int count, Object[] into, int offset, IntPredicate admits) {
+        IntFunction<Object> values = values(column);
+        int cell = cellOf(column);
+        for (int i = 0; i < count; i++) {
+            if (!admits.test(documents[picked[i]].sizeOfCell(cell))) {
+                return i;
+            }
+            into[offset + i] = values.apply(picked[i]);
+        }
+        return count;
+    }
+
+    private int cellOf(String column) {
+        if (column.equals(Column.SOURCE.name())) {
+            return Document.SOURCE;
+        }
+        return isId(column) ? Document.ID : Document.cellOf(Document.position(mapping, column));
+    }
+
+    @Override
+    public boolean hasTerms(String column) {
+        Mapping known = mapping;
+        int position = Document.position(known, column);
+        return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
+    }
+
+    @Override
+    public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) {
+        terms.computeIfAbsent(column, _ -> new MemtableTerms(isId(column) ? Set::of : Words::distinct))
+                .collect(values(column), wanted, from, to, into);
+    }
+
+    @Override
+    boolean loadField(Column column, int size, Codes.Builder into) {
+        IntFunction<Object> values = values(column.name());
+        for (int row = into.size(); row < size; row++) {
+            if (!into.addValue(values.apply(row))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The column's value by row, for the rows there are now. */
+    private IntFunction<Object> values(String column) {
+        Document[] known = documents;
+        if (column.equals(Column.SOURCE.name())) {
+            return row -> known[row].sourceText();
+        }
+        int position = Document.position(mapping, column);
+        return isId(column) ? row -> known[row].id() : row -> known[row].value(position);
+    }
+
+    private static boolean isId(String column) {
+        return column.equals(Column.ID.name());
+    }
+}

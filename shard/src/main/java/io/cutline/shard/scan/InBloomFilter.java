@@ -1,0 +1,155 @@
+package io.cutline.shard.scan;
+
+import io.cutline.core.expr.value.Values;
+import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.BloomFilter;
+import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.Dictionary;
+import io.cutline.shard.column.Postings;
+import io.cutline.shard.column.SharedField;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+
+/**
+ * A column's value passes a {@link BloomFilter}. The filter is tested against distinct values, whose postings give the rows:
+ * numbers in each part, and keywords once for all the node's shards.
+ */
+final class InBloomFilter implements Condition {
+    /** A scan that has asked about one keyword in this many will ask about most, and in order they are tested faster. */
+    private static final int KEYWORDS_PER_TEST = 8;
+
+    private final SharedField field;
+    private final BloomFilter filter;
+    private final Map<Dictionary, Keywords> keywords = new ConcurrentHashMap<>(2);
+
+    InBloomFilter(SharedField field, BloomFilter filter) {
+        this.field = field;
+        this.filter = filter;
+    }
+
+    @Override
+    public RowTest bind(Slice slice, MemoryAccount memory) {
+        Codes codes = slice.codes(field);
+        return codes == null
+                ? RowTest.onText(
+                        slice, field, memory, text -> text != null && filter.mayContain(Values.mix(text.hashCode())))
+                : new Passing(slice, codes);
+    }
+
+    /** @param tests how many codes are about to be tested */
+    private LongPredicate passing(Dictionary dictionary, int tests) {
+        return switch (field.column().type()) {
+            case TEXT -> keywordsOf(dictionary).passing(tests);
+            case DOUBLE -> code -> filter.mayContain(Values.mix(Values.orderedBits(Coding.toDouble(code))));
+            default -> code -> filter.mayContain(Values.mix(code));
+        };
+    }
+
+    private Keywords keywordsOf(Dictionary dictionary) {
+        return keywords.computeIfAbsent(dictionary, Keywords::new);
+    }
+
+    private final class Passing implements RowTest {
+        private final Slice slice;
+        private final Codes codes;
+
+        Passing(Slice slice, Codes codes) {
+            this.slice = slice;
+            this.codes = codes;
+        }
+
+        @Override
+        public int keep(int[] rows, int count) {
+            int present = RowTest.keepByNull(codes, false, rows, count);
+            Keywords known = codes.dictionary() == null ? null : keywordsOf(codes.dictionary());
+            if (known != null && known.verdicts(present).length == 0) {
+                return known.keep(codes, rows, present);
+            }
+            LongPredicate passes = passing(codes.dictionary(), 0);
+            int kept = 0;
+            for (int i = 0; i < present; i++) {
+                rows[kept] = rows[i];
+                kept += passes.test(codes.get(rows[i])) ? 1 : 0;
+            }
+            return kept;
+        }
+
+        @Override
+        public long shortcutCost() {
+            return slice.rows();
+        }
+
+        @Override
+        public Shortcut shortcut() {
+            Postings postings = slice.part().columns().get(field).postings(slice.to());
+            if (postings == null) {
+                return null;
+            }
+            Postings.Chains chains = postings.findPassing(passing(postings.dictionary(), postings.keyCount()));
+            return new Shortcut(chains.length(), into -> postings.collect(chains, slice.from(), slice.to(), into));
+        }
+    }
+
+    /** Tests keywords one by one, until so many have been asked about that it pays to test the whole dictionary. */
+    private final class Keywords {
+        private final Dictionary dictionary;
+        private long tested;
+        private long[] verdicts = {};
+
+        Keywords(Dictionary dictionary) {
+            this.dictionary = dictionary;
+        }
+
+        /** Empty while it does not pay to test them all. */
+        synchronized long[] verdicts(int tests) {
+            tested += tests;
+            int untested = dictionary.size() - Long.SIZE * verdicts.length;
+            if (untested >= Long.SIZE && tested * KEYWORDS_PER_TEST > untested) {
+                verdicts = testRest();
+            }
+            return verdicts;
+        }
+
+        /** Fetches the hashes of 64 rows before it tests any, so that their cache misses overlap. */
+        int keep(Codes codes, int[] rows, int count) {
+            long[] hashes = new long[Long.SIZE];
+            int kept = 0;
+            for (int from = 0; from < count; from += Long.SIZE) {
+                int some = Math.min(Long.SIZE, count - from);
+                for (int i = 0; i < some; i++) {
+                    hashes[i] = Values.mix(dictionary.hash((int) codes.get(rows[from + i])));
+                }
+                long passing = filter.mayContainEach(hashes) & (-1L >>> (Long.SIZE - some));
+                for (; passing != 0; passing &= passing - 1) {
+                    rows[kept++] = rows[from + Long.numberOfTrailingZeros(passing)];
+                }
+            }
+            return kept;
+        }
+
+        LongPredicate passing(int tests) {
+            long[] known = verdicts(tests);
+            return code -> code >>> 6 < known.length ? (known[(int) (code >>> 6)] >>> code & 1) != 0 : test((int) code);
+        }
+
+        /** A bit for each entry, in whole words. A scan that builds columns grows the dictionary, and so comes here again. */
+        private long[] testRest() {
+            long[] bits = Arrays.copyOf(verdicts, dictionary.size() / Long.SIZE);
+            long[] hashes = new long[Long.SIZE];
+            for (int word = verdicts.length; word < bits.length; word++) {
+                for (int i = 0; i < Long.SIZE; i++) {
+                    hashes[i] = Values.mix(dictionary.hash(Long.SIZE * word + i));
+                }
+                bits[word] = filter.mayContainEach(hashes);
+            }
+            return bits;
+        }
+
+        private boolean test(int code) {
+            return filter.mayContain(Values.mix(dictionary.hash(code)));
+        }
+    }
+}

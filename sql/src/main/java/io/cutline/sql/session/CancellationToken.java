@@ -1,0 +1,86 @@
+package io.cutline.sql.session;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/** Ends one statement early, when its client cancels it or its time runs out. */
+final class CancellationToken implements AutoCloseable {
+    static final String STATEMENT_TIMEOUT = "statement timeout (statement_timeout)";
+
+    private final Scheduler scheduler;
+    private Optional<Scheduler.Timer> timer = Optional.empty();
+    private CutlineException reason;
+    private Consumer<CutlineException> stop = _ -> {};
+
+    private Runnable closed = () -> {};
+
+    /** @param timeout zero for none */
+    CancellationToken(Scheduler scheduler, Duration timeout) {
+        this.scheduler = scheduler;
+        limitTo(timeout, STATEMENT_TIMEOUT);
+    }
+
+    /** Replaces the time limit by one that counts from now, or by none if it is zero. */
+    void limitTo(Duration timeout, String cause) {
+        timer.ifPresent(Scheduler.Timer::cancel);
+        timer = timeout.isZero() ? Optional.empty() : Optional.of(scheduler.schedule(timeout, () -> cancel(cause)));
+    }
+
+    /** From any thread. */
+    void cancel(String cause) {
+        CutlineException cancelled = ErrorCode.CANCELLED.error("canceling statement due to ", cause);
+        Consumer<CutlineException> stopNow;
+        synchronized (this) {
+            reason = cancelled;
+            stopNow = stop;
+        }
+        stopNow.accept(cancelled);
+    }
+
+    /** Says how to stop the statement from now on. If it is already cancelled, that is done at once. */
+    void onCancel(Consumer<CutlineException> action) {
+        CutlineException already;
+        synchronized (this) {
+            stop = action;
+            already = reason;
+        }
+        if (already != null) {
+            action.accept(already);
+        }
+    }
+
+    void onClose(Runnable action) {
+        closed = action;
+    }
+
+    synchronized void check() {
+        if (reason != null) {
+            throw reason;
+        }
+    }
+
+    /** Cancels the future if the statement is cancelled. A value that came first is returned, so that it cannot leak. */
+    <T> T await(CompletableFuture<T> future) {
+        onCancel(_ -> future.cancel(false));
+        try {
+            return future.join();
+        } catch (CompletionException | CancellationException e) {
+            check();
+            throw CutlineException.of(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        timer.ifPresent(Scheduler.Timer::cancel);
+        onCancel(_ -> {});
+        closed.run();
+    }
+}

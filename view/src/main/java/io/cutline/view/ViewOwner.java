@@ -1,0 +1,145 @@
+package io.cutline.view;
+
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.cut.Cut;
+import io.cutline.exec.Execution;
+import io.cutline.exec.coordinator.QueryEngine;
+import io.cutline.exec.task.Fragment;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The answers that this node keeps, and the changefeeds that they follow. Thread-safe. */
+final class ViewOwner implements AutoCloseable {
+    private static final int MOST_ENTRIES = 4096;
+    private static final int MOST_THREADS = 512;
+
+    /** Long enough for a dashboard that refreshes every minute. Shards keep their old rows for as long. */
+    private static final Duration KEPT_UNUSED = Duration.ofSeconds(90);
+
+    /** The share of the memory that is for changefeeds. */
+    private static final int CHANGEFEED_SHARE = 4;
+
+    final QueryEngine engine;
+    final Scheduler clock;
+    final ViewSettings settings;
+    final Memory memory;
+    private final long answerBytes;
+    private final Map<ByteBuffer, ViewEntry> entries = new ConcurrentHashMap<>();
+    private final Map<Fragment.Target, Changefeed> changefeeds = new ConcurrentHashMap<>();
+    private final Map<Execution.Reuse, Counter> answers = new EnumMap<>(Execution.Reuse.class);
+    private final ExecutorService threads = new ThreadPoolExecutor(
+            0,
+            MOST_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().name("view-", 0).daemon().factory());
+
+    ViewOwner(QueryEngine engine, Scheduler clock, ViewSettings settings, MeterRegistry meters) {
+        this.engine = engine;
+        this.clock = clock;
+        this.settings = settings;
+        answerBytes = settings.memoryBytes() - settings.memoryBytes() / CHANGEFEED_SHARE;
+        memory = Memory.ofNode(answerBytes);
+        for (Execution.Reuse how : Execution.Reuse.values()) {
+            answers.put(how, meters.counter("cutline.view.answers", "how", how.toString()));
+        }
+        Gauge.builder("cutline.view.memory", () -> memory.used() + changefeedBytes())
+                .baseUnit("bytes")
+                .register(meters);
+    }
+
+    /** Cancelling the future stops the work. */
+    CompletableFuture<ViewRequest.Reply> answer(ViewRequest repeat) {
+        CompletableFuture<ViewRequest.Reply> reply = new CompletableFuture<>();
+        try {
+            threads.execute(() -> answer(repeat, reply));
+        } catch (RejectedExecutionException _) {
+            answers.get(Execution.Reuse.NONE).increment();
+            reply.complete(new ViewRequest.Declined("it is too busy"));
+        }
+        return reply;
+    }
+
+    private void answer(ViewRequest repeat, CompletableFuture<ViewRequest.Reply> reply) {
+        try {
+            ByteBuffer key = new BoundQuery(repeat.query()).key();
+            ViewEntry entry = entries.size() < MOST_ENTRIES
+                    ? entries.computeIfAbsent(key, _ -> new ViewEntry(this, repeat.query()))
+                    : entries.get(key);
+            ViewRequest.Reply given =
+                    entry == null ? new ViewRequest.Declined("it keeps too many answers") : entry.answer(repeat, reply);
+            answers.get(
+                            given instanceof ViewRequest.Answered rows
+                                    ? rows.stats().reuse()
+                                    : Execution.Reuse.NONE)
+                    .increment();
+            reply.complete(given);
+        } catch (RuntimeException | Error e) {
+            reply.completeExceptionally(CutlineException.of(e));
+        }
+    }
+
+    Changefeed changefeed(IndexInfo index) {
+        return changefeeds.computeIfAbsent(
+                new Fragment.Target(index), _ -> new Changefeed(clock, this::hasRoomForChangefeeds));
+    }
+
+    /** What is left is for patching the answers that there are, and for their growth. */
+    boolean hasRoomFor(double bytes) {
+        return memory.used() + bytes < 0.85 * answerBytes;
+    }
+
+    private boolean hasRoomForChangefeeds() {
+        return changefeedBytes() < settings.memoryBytes() / CHANGEFEED_SHARE;
+    }
+
+    private long changefeedBytes() {
+        return changefeeds.values().stream().mapToLong(Changefeed::sizeInBytes).sum();
+    }
+
+    /** Drops what is no longer used, and gives the oldest numbers since which an index's changes may yet have to be fetched. */
+    Map<UUID, Cut.Numbers> sweep() {
+        entries.values().removeIf(entry -> entry.closeIfUnusedFor(KEPT_UNUSED));
+        Map<Fragment.Target, List<Numbers>> followers = new HashMap<>();
+        for (ViewEntry entry : entries.values()) {
+            entry.numbers()
+                    .forEach((index, numbers) -> followers
+                            .computeIfAbsent(index, _ -> new ArrayList<>())
+                            .add(numbers));
+        }
+        Map<UUID, Cut.Numbers> needed = new HashMap<>();
+        changefeeds.forEach((index, changefeed) -> changefeed
+                .trimFor(followers.getOrDefault(index, List.of()))
+                .ifPresent(oldest -> needed.put(index.index(), new Cut.Numbers(index.epoch(), oldest.seqNos()))));
+        changefeeds
+                .entrySet()
+                .removeIf(changefeed -> !followers.containsKey(changefeed.getKey())
+                        && changefeed.getValue().askers() == 0);
+        return needed;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdown();
+    }
+}

@@ -1,0 +1,190 @@
+package io.cutline.view;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Batch;
+import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+
+/** One query with the cache on. It takes a whole answer from the owner, or else runs in the ordinary way and is noted. */
+final class ViewRun implements Execution {
+    /** Sending a longer answer costs about as much as computing it. */
+    private static final long MOST_ANSWER_BYTES = 8 << 20;
+
+    /** A silent owner is waited for this long, or for half of what the query took without it. */
+    private static final Duration LEAST_PATIENCE = Duration.ofMillis(50);
+
+    /** That time may be from a cold start or an overload long ago. */
+    private static final Duration MOST_PATIENCE = Duration.ofMillis(300);
+
+    private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
+
+    private final ViewEngine engine;
+    private final Engine.Query query;
+
+    /** Cancelled with the query. */
+    private final CompletableFuture<ViewRequest.Reply> reply = new CompletableFuture<>();
+
+    private Optional<BoundQuery> bound = Optional.empty();
+    private Execution plain;
+    private CutlineException cancelled;
+    private volatile ViewRequest.Answered answered;
+    private Iterator<Batch> answer;
+    private List<String> notes = List.of();
+    private long plainSinceNanos;
+    private long plainBytes;
+    private boolean started;
+
+    ViewRun(ViewEngine engine, Engine.Query query) {
+        this.engine = engine;
+        this.query = query;
+    }
+
+    @Override
+    public Optional<Batch> next() {
+        if (!started) {
+            started = true;
+            start();
+        }
+        throwIfCancelled();
+        if (answer != null) {
+            return answer.hasNext() ? Optional.of(answer.next()) : Optional.empty();
+        }
+        Optional<Batch> rows = plain.next();
+        if (rows.isEmpty()) {
+            bound.ifPresent(this::note);
+        } else if (plainBytes <= MOST_ANSWER_BYTES) {
+            plainBytes += rows.get().sizeInBytes();
+        }
+        return rows;
+    }
+
+    private void start() {
+        bound = bind();
+        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.sightings.last(known.localHash()));
+        if (last.isPresent()) {
+            String owner = engine.owners
+                    .of(bound.orElseThrow())
+                    .orElse(engine.host.transport().self());
+            switch (ask(owner, new ViewRequest(bound.orElseThrow().query(), last.get()))) {
+                case ViewRequest.Answered rows -> {
+                    answered = rows;
+                    answer = rows.rows().iterator();
+                    notes = Stream.concat(
+                                    Stream.of("Reuse on " + owner + ": "
+                                            + rows.stats().reuse()),
+                                    rows.analysis().stream())
+                            .toList();
+                    return;
+                }
+                case ViewRequest.Declined(String why) -> notes = List.of("No reuse on " + owner + ": " + why);
+            }
+        }
+        plainSinceNanos = engine.host.scheduler().nanoTime();
+        startPlain();
+    }
+
+    private Optional<BoundQuery> bind() {
+        try {
+            return BoundQuery.of(query);
+        } catch (CutlineException | StackOverflowError _) {
+            // The ordinary run says what is wrong with the query.
+            return Optional.empty();
+        }
+    }
+
+    private synchronized void startPlain() {
+        throwIfCancelled();
+        plain = engine.plain.start(query);
+    }
+
+    /**
+     * An owner that is slow but alive is waited for: running the query as well would add load just when there is too much.
+     * One that is given up on may finish, for the next to ask. Only cancelling the query stops it.
+     */
+    private ViewRequest.Reply ask(String owner, ViewRequest repeat) {
+        watch(owner, Math.clamp(repeat.last().tookNanos() / 2, LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos()));
+        if (reply.state() == Future.State.SUCCESS) {
+            return reply.resultNow();
+        }
+        CompletableFuture<ViewRequest.Reply> call =
+                engine.host.transport().call(owner, ViewRequest.ASK, repeat, CALL_TIMEOUT);
+        call.whenComplete((given, error) -> reply.complete(
+                error == null
+                        ? given
+                        : new ViewRequest.Declined(CutlineException.of(error).getMessage())));
+        try {
+            return reply.join();
+        } catch (CancellationException _) {
+            call.cancel(false);
+            return new ViewRequest.Declined("the query was cancelled");
+        }
+    }
+
+    private void watch(String owner, long patienceNanos) {
+        if (reply.isDone()) {
+            return;
+        }
+        if (engine.plain.silenceOf(owner).toNanos() > patienceNanos) {
+            reply.complete(new ViewRequest.Declined("it is not answering"));
+        } else {
+            engine.host.scheduler().schedule(WATCH_PAUSE, () -> watch(owner, patienceNanos));
+        }
+    }
+
+    private void note(BoundQuery known) {
+        if (plainBytes <= MOST_ANSWER_BYTES) {
+            long tookNanos = engine.host.scheduler().nanoTime() - plainSinceNanos;
+            long cost = ViewCosts.of(plain.stats(), query.indices().size());
+            engine.sightings.note(known.localHash(), new ViewRequest.Run(cost, tookNanos, Numbers.writes(query)));
+        }
+    }
+
+    private synchronized void throwIfCancelled() {
+        if (cancelled != null) {
+            throw cancelled;
+        }
+    }
+
+    @Override
+    public synchronized void cancel(CutlineException reason) {
+        cancelled = cancelled == null ? reason : cancelled;
+        if (!reply.isDone()) {
+            reply.cancel(false);
+        }
+        if (plain != null) {
+            plain.cancel(reason);
+        }
+    }
+
+    @Override
+    public synchronized Stats stats() {
+        if (answered != null) {
+            return answered.stats();
+        }
+        return plain == null ? Stats.NONE : plain.stats();
+    }
+
+    @Override
+    public List<String> analysis() {
+        return Stream.concat((answered == null ? plain.analysis() : engine.explain(query)).stream(), notes.stream())
+                .toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (plain != null) {
+            plain.close();
+        }
+        cancel(ErrorCode.CANCELLED.error("the query was closed"));
+    }
+}
