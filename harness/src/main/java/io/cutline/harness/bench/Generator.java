@@ -49,7 +49,7 @@ final class Generator implements AutoCloseable {
         WriteLog.forEachOrder(records.writeLogs(), writeMix::recall);
         queries = new QueryLoad(router, traffic.settings());
         log = new WriteLog(records.writeLogs());
-        writes = new WriteLoad(router, writeMix, log);
+        writes = new WriteLoad(router, writeMix, log, traffic.bulkSizes());
     }
 
     /** Offers this generator's share of the set-up's rates, through a warm-up and the timed part. */

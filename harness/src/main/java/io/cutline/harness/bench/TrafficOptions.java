@@ -2,6 +2,7 @@ package io.cutline.harness.bench;
 
 import io.cutline.harness.load.QueryLoad;
 import io.cutline.harness.load.Rate;
+import io.cutline.harness.load.WriteLoad;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
 import io.cutline.harness.workload.QueryKind;
@@ -34,6 +35,9 @@ final class TrafficOptions {
 
     @Option(names = "--write-rate", paramLabel = "N", description = "Writes a second; 0 for joins only.")
     double writeRate = 20_000;
+
+    @Option(names = "--bulk-size", paramLabel = "N", description = "Writes in each bulk (default: 100 to 1,000).")
+    Optional<Integer> bulkSize;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "The timed part.")
     int seconds = 60;
@@ -99,6 +103,10 @@ final class TrafficOptions {
 
     double joinRate(Profile profile) {
         return joinRate.orElse(profile == Profile.EXPLOSION ? EXPLOSION_JOIN_RATE : JOIN_RATE);
+    }
+
+    WriteLoad.BulkSizes bulkSizes() {
+        return bulkSize.map(size -> new WriteLoad.BulkSizes(size, size)).orElse(WriteLoad.BulkSizes.USUAL);
     }
 
     boolean surges() {

@@ -14,22 +14,41 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/** Offers bulks of 100 to 1,000 writes in an open loop, and keeps the history. A failed write is not sent again. */
+/** Offers bulks of writes in an open loop, and keeps the history. A failed write is not sent again. */
 public final class WriteLoad implements AutoCloseable {
-    private static final int SMALLEST_BULK = 100;
-    private static final int LARGEST_BULK = 1_000;
+    /** Each size in this range is equally likely. */
+    public record BulkSizes(int smallest, int largest) {
+        public static final BulkSizes USUAL = new BulkSizes(100, 1_000);
+
+        public BulkSizes {
+            if (smallest < 1) {
+                throw new IllegalArgumentException("a bulk needs at least one write, not " + smallest);
+            }
+        }
+
+        double mean() {
+            return (smallest + largest) / 2.0;
+        }
+    }
+
     private static final int MOST_IN_FLIGHT = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final long LOOK_UP_MINUTES = 3;
 
     private final WriteMix mix;
     private final History history;
+    private final BulkSizes sizes;
     private final BulkClient bulks;
     private final Doubts doubts;
     private final ScheduledExecutorService lookUps =
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
     public WriteLoad(Router router, WriteMix mix, History history) {
+        this(router, mix, history, BulkSizes.USUAL);
+    }
+
+    public WriteLoad(Router router, WriteMix mix, History history, BulkSizes sizes) {
+        this.sizes = sizes;
         this.mix = mix;
         this.history = history;
         bulks = new BulkClient(router, TIMEOUT);
@@ -40,8 +59,8 @@ public final class WriteLoad implements AutoCloseable {
     /** Returns when the schedule has ended and every bulk is answered or given up. {@code samples} is called from many threads. */
     public void run(Schedule schedule, Rate writesPerSecond, RandomGenerator random, Consumer<Sample.Bulk> samples) {
         var inFlight = new InFlight(MOST_IN_FLIGHT);
-        schedule.poisson(writesPerSecond.dividedBy((SMALLEST_BULK + LARGEST_BULK) / 2.0), random, planned -> {
-            int size = random.nextInt(SMALLEST_BULK, LARGEST_BULK + 1);
+        schedule.poisson(writesPerSecond.dividedBy(sizes.mean()), random, planned -> {
+            int size = random.nextInt(sizes.smallest(), sizes.largest() + 1);
             if (!inFlight.offer(() -> samples.accept(send(size, planned, schedule)))) {
                 samples.accept(new Sample.Bulk(Sample.Timing.unsent(planned), "too many bulks in flight", size, 0, 0));
             }
