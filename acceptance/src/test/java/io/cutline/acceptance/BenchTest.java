@@ -34,4 +34,14 @@ class BenchTest {
                     .isEqualTo(json.at("/timed/joins/count").asInt());
         }
     }
+
+    @Test
+    void theOtherSchemaGetsRightAnswersAndNoErrors(@TempDir Path dir) throws Exception {
+        String options = "bench rides --nodes 1 --replicas 0 --scale 0.02 --heap 768m --warmup 0 --duration 3"
+                + " --connections 10 --join-rate 20 --write-rate 1000";
+        try (var bench = new Program(Processes.cutline(options.split(" ")), dir)) {
+            assertThat(bench.awaitExit()).as(bench::output).isZero();
+            assertThat(bench.output()).contains("RESULT", ": 0 wrong").doesNotContain("failed like");
+        }
+    }
 }

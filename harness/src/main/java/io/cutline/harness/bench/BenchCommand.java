@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
 /** Loads a profile, runs the workload on it, checks the answers and reports. */
 @Command(
         name = "bench",
-        subcommands = MergeCommand.class,
+        subcommands = {MergeCommand.class, RidesCommand.class},
         description = "Runs the Harborline workload and checks its answers. See docs/benchmark.md.")
 public final class BenchCommand implements Callable<Integer> {
     private static final int NO_RATE_PASSED = 3;

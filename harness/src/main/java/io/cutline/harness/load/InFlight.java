@@ -6,18 +6,18 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A bounded set of running tasks. */
-final class InFlight {
+public final class InFlight {
     private final int limit;
     private final Semaphore room;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
-    InFlight(int limit) {
+    public InFlight(int limit) {
         this.limit = limit;
         room = new Semaphore(limit);
     }
 
     /** Starts the task, unless the set is full. */
-    boolean offer(Runnable task) {
+    public boolean offer(Runnable task) {
         if (!room.tryAcquire()) {
             return false;
         }
@@ -29,7 +29,7 @@ final class InFlight {
     }
 
     /** Waits for all the tasks, and throws if any did. */
-    void drain() {
+    public void drain() {
         room.acquireUninterruptibly(limit);
         room.release(limit);
         if (failure.get() != null) {

@@ -46,7 +46,7 @@ public final class Schedule {
      * Calls {@code arrival} with each planned time of a Poisson process, when that time has come. The plan takes no
      * notice of how late the calls are, which is what makes the loop open.
      */
-    void poisson(Rate rate, RandomGenerator random, LongConsumer arrival) {
+    public void poisson(Rate rate, RandomGenerator random, LongConsumer arrival) {
         for (double planned = next((double) start, rate, random);
                 planned < (double) end;
                 planned = next(planned, rate, random)) {

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /** Exact percentiles, in milliseconds, by nearest rank. All are NaN when there is nothing to count. */
 public record Spread(int count, double p50, double p99, double p999, double max) {
 
-    static Spread of(DoubleStream millis) {
+    public static Spread of(DoubleStream millis) {
         double[] sorted = millis.sorted().toArray();
         return new Spread(sorted.length, at(sorted, 500), at(sorted, 990), at(sorted, 999), at(sorted, 1000));
     }
