@@ -21,8 +21,10 @@ import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -51,6 +53,7 @@ public final class ClusterNode implements AutoCloseable {
     /** In the order of closing. */
     private final Deque<AutoCloseable> parts;
 
+    private final MemoryPool memory = MemoryPool.of(NodeSettings.inForce());
     private final NettyTransport transport;
     private final Detours detours;
     private final LuceneShardStore shardStore;
@@ -147,6 +150,11 @@ public final class ClusterNode implements AutoCloseable {
 
     public Optional<UUID> clusterId() {
         return discovery.roster().map(Roster::cluster);
+    }
+
+    /** The node's one pool, from which the layers above draw too. */
+    public MemoryPool memory() {
+        return memory;
     }
 
     public NettyTransport transport() {

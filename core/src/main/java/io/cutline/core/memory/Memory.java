@@ -1,10 +1,12 @@
 package io.cutline.core.memory;
 
 import io.cutline.core.ErrorCode;
-import java.util.Optional;
+import io.cutline.core.settings.NodeSetting;
+import java.util.function.LongSupplier;
 
 /**
- * An account of bytes held. A charge counts against every account above it too. Thread-safe.
+ * An account of bytes held. A charge counts against every account above it too, and at the top against a {@link ChildPool}.
+ * Thread-safe. Each account has its own lock, but for the top one, which all queries share and which has none.
  *
  * <p>What could go to disk instead is charged with {@link #trySet}, which gives up at a soft limit. The room between that
  * and the hard limit is left for what cannot, such as pages on their way.
@@ -13,84 +15,85 @@ public final class Memory implements MemoryAccount, AutoCloseable {
     /** An operator may keep this share of its query's soft limit whatever others hold, so that it always gets on. */
     private static final int ASSURED_SHARE = 16;
 
-    private record Limit(long softBytes, long hardBytes, ErrorCode code, String setting) {
-        static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE, ErrorCode.INTERNAL, "");
+    /** What could spill leaves this share of the child pool free. */
+    private static final int SPARE_SHARE = 4;
 
-        /** A query that wants most of a node's memory is itself at fault, and must not go on to fill the other copies' nodes. */
-        Limit blaming(long wantedBytes) {
-            return wantedBytes > hardBytes / 2
-                    ? new Limit(softBytes, hardBytes, ErrorCode.OUT_OF_MEMORY, setting)
-                    : this;
-        }
+    /** A query is light while it holds no more than this share of the child pool's guarantee. Others leave the guarantee free. */
+    private static final int LIGHT_SHARE = 8;
+
+    private record Limit(long softBytes, long hardBytes) {
+        static final Limit NONE = new Limit(Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
+    /**
+     * @param byPool false if it was the query's own limit
+     * @param bytes the limit, or else what would have had to be free in the pool
+     * @param wantedBytes what the query would have held
+     */
+    private record Refusal(boolean byPool, long bytes, long wantedBytes) {}
+
+    private final ChildPool pool;
+
+    /** Null at the top. */
     private final Memory parent;
+
     private final Limit limit;
     private final long assuredBytes;
     private long used;
     private boolean closed;
 
-    private Memory(Memory parent, Limit limit, long assuredBytes) {
+    private Memory(ChildPool pool, Memory parent, Limit limit, long assuredBytes) {
+        this.pool = pool;
         this.parent = parent;
         this.limit = limit;
         this.assuredBytes = assuredBytes;
     }
 
-    /** Its refusal is overload: the same charge may be granted once other queries have ended. */
+    /** The top account. Its refusal is overload: the same charge may be granted once other queries have ended. */
+    public static Memory of(ChildPool pool) {
+        return new Memory(pool, null, Limit.NONE, 0);
+    }
+
+    /** A top account that belongs to no node's pool. */
     public static Memory ofNode(long bytes) {
-        return new Memory(null, new Limit(bytes / 4 * 3, bytes, ErrorCode.OVERLOADED, "cutline.node_query_memory"), 0);
+        return of(MemoryPool.alone(MemoryUse.QUERIES, bytes));
     }
 
     public Memory forQuery(long softBytes, long hardBytes) {
-        Limit own = new Limit(softBytes, hardBytes, ErrorCode.OUT_OF_MEMORY, "cutline.query_memory");
-        return new Memory(this, own, softBytes / ASSURED_SHARE);
+        return new Memory(pool, this, new Limit(softBytes, hardBytes), softBytes / ASSURED_SHARE);
     }
 
     /** An account with no limit of its own, so that what it holds can be measured and given back together. */
     public Memory part() {
-        return new Memory(this, Limit.NONE, assuredBytes);
+        return new Memory(pool, this, Limit.NONE, assuredBytes);
     }
 
     @Override
     public void add(long bytes) {
-        charge(bytes, false).ifPresent(hit -> {
-            throw hit.code.error(
-                    "the query needs more memory than ", hit.setting, " allows (", hit.hardBytes, " bytes)");
-        });
+        require(change(() -> bytes, false));
     }
 
-    public synchronized void set(long bytes) {
-        add(bytes - used);
+    public void set(long bytes) {
+        require(change(() -> bytes - used(), false));
     }
 
     /** False, and nothing changed, if the caller should spill instead. */
-    public synchronized boolean trySet(long bytes) {
-        return charge(bytes - used, bytes > assuredBytes).isEmpty();
+    public boolean trySet(long bytes) {
+        return change(() -> bytes - used(), bytes > assuredBytes) == null;
     }
 
     /** As {@link #set}, but false in place of an error. */
-    public synchronized boolean tryKeep(long bytes) {
-        return charge(bytes - used, false).isEmpty();
+    public boolean tryKeep(long bytes) {
+        return change(() -> bytes - used(), false) == null;
     }
 
-    /** Gives the limit that refused, if one did. */
-    private synchronized Optional<Limit> charge(long bytes, boolean soft) {
-        if (closed || bytes == 0) {
-            return Optional.empty();
+    public long used() {
+        if (parent == null) {
+            return pool.usedBytes();
         }
-        if (bytes > 0 && bytes > (soft ? limit.softBytes : limit.hardBytes) - used) {
-            return Optional.of(limit);
+        synchronized (this) {
+            return used;
         }
-        Optional<Limit> refusal = parent == null ? Optional.empty() : parent.charge(bytes, soft);
-        if (refusal.isEmpty()) {
-            used += bytes;
-            return refusal;
-        }
-        return refusal.map(hit -> hit.blaming(used + bytes));
-    }
-
-    public synchronized long used() {
-        return used;
     }
 
     /** Gives back everything, also what its parts hold. */
@@ -98,5 +101,80 @@ public final class Memory implements MemoryAccount, AutoCloseable {
     public synchronized void close() {
         set(0);
         closed = true;
+    }
+
+    /** Null if granted. Memory is taken back from other uses with no account locked. */
+    private Refusal change(LongSupplier bytes, boolean soft) {
+        Refusal refusal = attempt(bytes, soft);
+        if (refusal != null && refusal.byPool && pool.makeRoom(refusal.bytes)) {
+            refusal = attempt(bytes, soft);
+        }
+        if (refusal != null && refusal.byPool && !soft) {
+            pool.refuse();
+        }
+        return refusal;
+    }
+
+    private Refusal attempt(LongSupplier bytes, boolean soft) {
+        if (parent == null) {
+            return charge(bytes.getAsLong(), soft, 0);
+        }
+        synchronized (this) {
+            return charge(bytes.getAsLong(), soft, 0);
+        }
+    }
+
+    /** @param wantedBytes what the account below would then hold */
+    private Refusal charge(long bytes, boolean soft, long wantedBytes) {
+        if (parent == null) {
+            return chargePool(bytes, soft, wantedBytes);
+        }
+        synchronized (this) {
+            if (closed || bytes == 0) {
+                return null;
+            }
+            if (bytes > 0 && bytes > (soft ? limit.softBytes : limit.hardBytes) - used) {
+                return new Refusal(false, limit.hardBytes, bytes);
+            }
+            assert used + bytes >= 0 : "an account of " + used + " bytes gives back " + -bytes;
+            Refusal refusal = parent.charge(bytes, soft, used + bytes);
+            if (refusal == null) {
+                used += bytes;
+            }
+            return refusal;
+        }
+    }
+
+    private Refusal chargePool(long bytes, boolean soft, long wantedBytes) {
+        if (bytes <= 0) {
+            pool.release(-bytes);
+            return null;
+        }
+        long spareBytes = wantedBytes > pool.guaranteedBytes() / LIGHT_SHARE ? pool.guaranteedBytes() : 0;
+        if (soft) {
+            spareBytes = Math.max(spareBytes, pool.limitBytes() / SPARE_SHARE);
+        }
+        return pool.chargeIfFree(bytes, spareBytes)
+                ? null
+                : new Refusal(true, Math.min(bytes, MemoryPool.UNLIMITED) + spareBytes, wantedBytes);
+    }
+
+    private void require(Refusal refusal) {
+        if (refusal == null) {
+            return;
+        }
+        String needs = "the query needs more memory than ";
+        if (!refusal.byPool) {
+            throw ErrorCode.OUT_OF_MEMORY.error(
+                    needs, NodeSetting.QUERY_MEMORY.key(), " allows (", refusal.bytes, " bytes)");
+        }
+        // A query that wants most of a node's memory is itself at fault, and must not go on to fill the other copies'
+        // nodes.
+        ErrorCode code = refusal.wantedBytes > pool.limitBytes() / 2 ? ErrorCode.OUT_OF_MEMORY : ErrorCode.OVERLOADED;
+        if (!pool.exceedsLimit(refusal.bytes)) {
+            throw code.error(needs, NodeSetting.MEMORY.key(), " leaves it beside the node's other work");
+        }
+        NodeSetting setting = pool.use() == MemoryUse.VIEWS ? NodeSetting.VIEW_MEMORY : NodeSetting.NODE_QUERY_MEMORY;
+        throw code.error(needs, setting.key(), " allows (", pool.limitBytes(), " bytes)");
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.spill.Spill;
 
@@ -24,7 +25,7 @@ public record EngineSettings(
         Spill.Limits spill,
         long taskRows,
         Branching branching) {
-    /** With the usual limits on spilling, sharing and branching, unless a system property of the setting's name says otherwise. */
+    /** With the usual limits on spilling, sharing and branching. */
     public EngineSettings(
             long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
         this(
@@ -35,10 +36,10 @@ public record EngineSettings(
                 cores,
                 pageBytes,
                 new Spill.Limits(
-                        Long.getLong("cutline.spill_above", queryMemoryBytes / 4 * 3),
-                        Long.getLong("cutline.query_spill", 32L << 30),
-                        Long.getLong("cutline.spill_leaves_free", 1L << 30)),
-                Long.getLong("cutline.task_rows", 250_000),
+                        queryMemoryBytes / 4 * 3,
+                        NodeSetting.QUERY_SPILL.value(),
+                        NodeSetting.SPILL_LEAVES_FREE.value()),
+                NodeSetting.TASK_ROWS.value(),
                 Branching.fromSystem());
     }
 
@@ -57,17 +58,19 @@ public record EngineSettings(
                 queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, taskRows, other);
     }
 
-    /** Shares of this JVM's heap and cores, unless a system property of the setting's name says otherwise. */
+    /** As this node's settings say. */
     public static EngineSettings fromSystem() {
-        long heap = Runtime.getRuntime().maxMemory();
-        int cores = Integer.getInteger("cutline.cores", Runtime.getRuntime().availableProcessors());
-        long queryBytes = Long.getLong("cutline.query_memory", heap / 10 * 3);
+        long queryBytes = NodeSetting.QUERY_MEMORY.value();
         return new EngineSettings(
-                queryBytes,
-                Long.getLong("cutline.node_query_memory", heap / 10 * 4),
-                Integer.getInteger("cutline.max_running_queries", Math.max(64, 8 * cores)),
-                Integer.getInteger("cutline.max_queued_queries", 2048),
-                cores,
-                Math.min(8 << 20, queryBytes / 128));
+                        queryBytes,
+                        NodeSetting.NODE_QUERY_MEMORY.value(),
+                        NodeSetting.MAX_RUNNING_QUERIES.count(),
+                        NodeSetting.MAX_QUEUED_QUERIES.count(),
+                        NodeSetting.CORES.count(),
+                        Math.min(8 << 20, queryBytes / 128))
+                .with(new Spill.Limits(
+                        NodeSetting.SPILL_ABOVE.value(),
+                        NodeSetting.QUERY_SPILL.value(),
+                        NodeSetting.SPILL_LEAVES_FREE.value()));
     }
 }

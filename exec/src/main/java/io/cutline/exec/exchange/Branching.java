@@ -1,5 +1,7 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.core.settings.NodeSetting;
+
 /**
  * When scans go through relays.
  *
@@ -19,8 +21,6 @@ public record Branching(int treeAbove, int fanOut) {
     }
 
     public static Branching fromSystem() {
-        return new Branching(
-                Integer.getInteger("cutline.tree_above", DEFAULT.treeAbove),
-                Integer.getInteger("cutline.fan_out", DEFAULT.fanOut));
+        return new Branching(NodeSetting.TREE_ABOVE.count(), NodeSetting.FAN_OUT.count());
     }
 }

@@ -1,6 +1,7 @@
 package io.cutline.server.cli;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.server.Node;
 import io.cutline.server.security.Credentials;
 import java.io.IOException;
@@ -84,6 +85,7 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        NodeSettings.inForce().rejectUnknown();
         InetAddress address = InetAddress.getByName(bind.or(() -> advertise).orElse("127.0.0.1"));
         Optional<Credentials> credentials = credentials(address);
         String host = advertise.isPresent() ? advertise.get() : ownHost(address);

@@ -1,6 +1,7 @@
 package io.cutline.server.drill;
 
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DrillWhenLoaded implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DrillWhenLoaded.class);
-    private static final long LEAST_DOCUMENTS = Long.getLong("cutline.drill_from_documents", 300_000);
+    private static final long LEAST_DOCUMENTS = NodeSetting.DRILL_FROM_DOCUMENTS.value();
     private static final long MOST_REAL_SCANS = 200;
     private static final int QUERIES = 8_000;
     private static final Duration LIMIT = Duration.ofSeconds(30);

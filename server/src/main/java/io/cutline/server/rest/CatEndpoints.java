@@ -7,6 +7,8 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.settings.NodeSetting;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Tables of shards, nodes and indices. */
+/** Tables of shards, nodes, indices and this node's settings. */
 public final class CatEndpoints {
     private final Admin admin;
 
@@ -27,6 +29,16 @@ public final class CatEndpoints {
         router.needing(Right.READ).add("GET", "/_cat/shards/{index}", this::shards, CatTable.PARAMS);
         router.forAnyUser().add("GET", "/_cat/nodes", this::nodes, CatTable.PARAMS);
         router.forAnyUser().add("GET", "/_cat/indices", this::indices, CatTable.PARAMS);
+        router.needing(Right.READ).add("GET", "/_cat/settings", CatEndpoints::settings, CatTable.PARAMS);
+    }
+
+    private static Reply settings(Request request) {
+        NodeSettings inForce = NodeSettings.inForce();
+        CatTable table = new CatTable("name", "value", "source");
+        for (NodeSetting setting : NodeSetting.values()) {
+            table.add(setting.key(), inForce.print(setting), inForce.isGiven(setting) ? "given" : "default");
+        }
+        return table.toReply(request);
     }
 
     private Reply shards(Request request) {

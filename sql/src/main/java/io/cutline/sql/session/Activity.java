@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.access.Caller;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.parse.Token;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /** The queries that a node's sessions are running, and a record of those that have ended: metrics, and a log of the slow. */
 public final class Activity implements MeterBinder {
     private static final Logger SLOW = LoggerFactory.getLogger("SlowQueries");
-    private static final Duration SLOW_AFTER = Duration.ofMillis(Long.getLong("cutline.slow_query_ms", 1000));
+    private static final Duration SLOW_AFTER = NodeSetting.SLOW_QUERY.time();
     /** In an overload every query is slow. */
     private static final long LEAST_NANOS_BETWEEN_LINES = Duration.ofMillis(100).toNanos();
 

@@ -1,0 +1,36 @@
+package io.cutline.core.memory;
+
+import java.util.Locale;
+
+/** What memory is held for, in the order in which it is taken back. Each can take from those before it. */
+public enum MemoryUse {
+    /** Views and their changefeeds. They are dropped. */
+    VIEWS,
+    /** Cached plans and samples. They are dropped. */
+    PLANS,
+    /** Columns, postings and dictionaries. They move off the heap, or are dropped. */
+    COLUMNS,
+    /** They are flushed early, which frees their memory a little later. */
+    MEMTABLES,
+    /** They spill, or start over. The guarantee is kept for light queries. */
+    QUERIES,
+    /** Messages of the PostgreSQL protocol, while they are read. */
+    SQL_REQUESTS,
+    /** Bodies of requests, until they are answered. */
+    HTTP_REQUESTS,
+    /** Log entries that this node has proposed as a leader, until they are applied. */
+    WRITES,
+    /** In native memory. */
+    OFF_HEAP_COLUMNS,
+    /** In native memory. */
+    PROJECTIONS;
+
+    boolean isOnHeap() {
+        return compareTo(OFF_HEAP_COLUMNS) < 0;
+    }
+
+    /** As in metrics. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

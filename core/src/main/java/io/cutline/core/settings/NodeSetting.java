@@ -1,0 +1,102 @@
+package io.cutline.core.settings;
+
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/**
+ * Every setting of a node. Each is given as a system property: {@code -Dcutline.query_memory=2gb}. The table in
+ * docs/operations.md is checked against this list.
+ */
+@SuppressWarnings("ImmutableEnumChecker") // Kinds and defaults have no state.
+public enum NodeSetting {
+    CORES(
+            Kind.count(1),
+            new Default("all", NodeSettings::processors),
+            "How many of the machine's cores the node should use."),
+    MEMORY(Kind.BYTES, "70%", "The size of the memory pool. The rest of the heap is slack for what is not counted."),
+    OFF_HEAP_MEMORY(Kind.BYTES, "75%", "Native memory for columns and projections, beyond the heap."),
+    NODE_QUERY_MEMORY(Kind.BYTES, "40%", "What all queries may hold on a node."),
+    QUERY_MEMORY(Kind.BYTES, "30%", "What one query may hold on a node."),
+    SPILL_ABOVE(
+            Kind.BYTES,
+            new Default("3/4 of `query_memory`", settings -> settings.get(QUERY_MEMORY) / 4 * 3),
+            "Past this, a query's joins, groups and sorts go on in `spill/` under the data folder."),
+    QUERY_SPILL(Kind.BYTES, "32gb", "What one query may have on a node's disk."),
+    SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),
+    MAX_RUNNING_QUERIES(
+            Kind.count(1),
+            new Default("8 a core, at least 64", settings -> Math.max(64, 8 * settings.get(CORES))),
+            "How many queries a node coordinates at once."),
+    MAX_QUEUED_QUERIES(Kind.count(0), "2048", "How many more may wait."),
+    TASK_ROWS(Kind.count(1), "250000", "A build side of twice as many rows may be divided among nodes."),
+    TREE_ABOVE(Kind.count(1), "48", "A scan of more groups than this, on more nodes than this, goes through relays."),
+    FAN_OUT(Kind.count(2), "24", "No node in a tree of relays divides its work into more parts than this."),
+    VIEW_MEMORY(Kind.BYTES, "16%", "What a node may keep for repeated queries. 0 turns views off."),
+    VIEW_OWNERS(Kind.count(1), "3", "How many nodes keep the views over one large index. Each fetches its changes."),
+    VIEW_EAGER(Kind.FLAG, "false", "Keeps a view whatever it costs. For tests."),
+    SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
+    DRILL_FROM_DOCUMENTS(Kind.count(0), "300000", "A node that holds this many before its first query warms up.");
+
+    /** A value that depends on the machine, or on settings earlier in the list. */
+    private record Default(String inWords, ToLongFunction<NodeSettings> value) {}
+
+    private final Kind kind;
+    private final Default usual;
+    private final String meaning;
+
+    NodeSetting(Kind kind, String usual, String meaning) {
+        this(kind, new Default(usual, settings -> kind.parse(usual, settings.heapBytes())), meaning);
+    }
+
+    NodeSetting(Kind kind, Default usual, String meaning) {
+        this.kind = kind;
+        this.usual = usual;
+        this.meaning = meaning;
+    }
+
+    /** The name of the system property, by which errors name it too. */
+    public String key() {
+        return NodeSettings.PREFIX + name().toLowerCase(Locale.ROOT);
+    }
+
+    /** A size in bytes, or a count, as it is in this process. */
+    public long value() {
+        return NodeSettings.inForce().get(this);
+    }
+
+    public int count() {
+        assert kind instanceof Kind.Count : this;
+        return Math.toIntExact(value());
+    }
+
+    public Duration time() {
+        assert kind.equals(Kind.TIME) : this;
+        return Duration.ofMillis(value());
+    }
+
+    public boolean isOn() {
+        assert kind.equals(Kind.FLAG) : this;
+        return value() != 0;
+    }
+
+    public String type() {
+        return kind.name();
+    }
+
+    public String defaultInWords() {
+        return usual.inWords();
+    }
+
+    public String meaning() {
+        return meaning;
+    }
+
+    Kind kind() {
+        return kind;
+    }
+
+    long defaultGiven(NodeSettings earlier) {
+        return usual.value().applyAsLong(earlier);
+    }
+}

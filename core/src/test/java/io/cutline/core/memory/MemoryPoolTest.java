@@ -1,0 +1,134 @@
+package io.cutline.core.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.CutlineException;
+import io.cutline.core.settings.NodeSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+    private static final long HEAP = 100_000_000;
+    private static final long CAPACITY = 70_000_000;
+
+    private final MemoryPool pool = MemoryPool.of(new NodeSettings(Map.of(), HEAP, 4));
+    private final ChildPool queries = pool.child(MemoryUse.QUERIES);
+    private final List<MemoryUse> asked = new ArrayList<>();
+
+    private ChildPool fullCache(MemoryUse use, long bytes) {
+        ChildPool cache = pool.child(use);
+        cache.addRevoker(wanted -> {
+            asked.add(use);
+            cache.release(wanted);
+        });
+        assertThat(cache.tryCharge(Math.min(bytes, cache.allowanceBytes()))).isTrue();
+        return cache;
+    }
+
+    private Memory query() {
+        return Memory.of(queries).forQuery(HEAP, HEAP);
+    }
+
+    private long heapUsed() {
+        return pool.children().stream()
+                .filter(child -> child.use().isOnHeap())
+                .mapToLong(ChildPool::usedBytes)
+                .sum();
+    }
+
+    private static void fill(ChildPool child) {
+        while (child.tryCharge(10_000)) {}
+    }
+
+    @Test
+    void allAtTheirLimitsFitTogether() {
+        pool.children().forEach(MemoryPoolTest::fill);
+        assertThat(heapUsed()).isBetween(CAPACITY - 100_000, CAPACITY);
+    }
+
+    @Test
+    void columnsMayUseWhatIsIdle() {
+        assertThat(fullCache(MemoryUse.COLUMNS, HEAP).usedBytes()).isGreaterThan(HEAP * 4 / 10);
+    }
+
+    @Test
+    void viewsGoFirstAndThenColumnsDownToTheirGuarantee() {
+        ChildPool views = fullCache(MemoryUse.VIEWS, 10_000_000);
+        ChildPool columns = fullCache(MemoryUse.COLUMNS, 35_000_000);
+        Memory query = query();
+
+        query.add(6_000_000);
+        assertThat(asked).containsExactly(MemoryUse.VIEWS);
+        assertThat(views.usedBytes()).isPositive();
+
+        query.add(29_000_000);
+        assertThat(asked).containsExactly(MemoryUse.VIEWS, MemoryUse.VIEWS, MemoryUse.COLUMNS);
+        assertThat(views.usedBytes()).isZero();
+        assertThat(views.revokedBytes()).isEqualTo(10_000_000);
+
+        fill(pool.child(MemoryUse.HTTP_REQUESTS));
+        fill(pool.child(MemoryUse.WRITES));
+        assertThat(columns.usedBytes()).isEqualTo(columns.guaranteedBytes());
+        assertThat(views.tryCharge(100_000)).isFalse();
+    }
+
+    @Test
+    void whatCouldNotBeGrantedAnywayCostsTheCachesNothing() {
+        fullCache(MemoryUse.COLUMNS, HEAP);
+        assertThatThrownBy(() -> query().add(HEAP / 2)).hasMessageContaining("cutline.node_query_memory");
+        assertThat(asked).isEmpty();
+    }
+
+    @Test
+    void heavyQueriesStopNeitherWritesNorLightQueries() {
+        fill(pool.child(MemoryUse.COLUMNS));
+        Memory heavy = query();
+        assertThatThrownBy(() -> {
+                    while (true) {
+                        heavy.add(10_000);
+                    }
+                })
+                .isInstanceOf(CutlineException.class)
+                .hasMessageContaining("cutline.memory");
+
+        for (MemoryUse use : List.of(MemoryUse.WRITES, MemoryUse.HTTP_REQUESTS, MemoryUse.MEMTABLES)) {
+            assertThat(pool.child(use).tryCharge(HEAP / 25)).as("%s", use).isTrue();
+        }
+        for (int i = 0; i < 30; i++) {
+            query().add(100_000);
+        }
+    }
+
+    @Test
+    void threadsThatRaceNeverHoldTooMuchAndLeaveNothingBehind() {
+        AtomicLong granted = new AtomicLong();
+        try (var threads = Executors.newFixedThreadPool(4)) {
+            Stream.of(MemoryUse.VIEWS, MemoryUse.COLUMNS, MemoryUse.QUERIES, MemoryUse.QUERIES)
+                    .map(use -> CompletableFuture.runAsync(() -> churn(use, granted), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+        assertThat(heapUsed()).isZero();
+    }
+
+    private void churn(MemoryUse use, AtomicLong granted) {
+        SplittableRandom random = new SplittableRandom(use.name().hashCode());
+        for (int i = 0; i < 200_000; i++) {
+            long bytes = random.nextLong(HEAP * 4 / 10);
+            try (Memory account = Memory.of(pool.child(use)).forQuery(HEAP, HEAP)) {
+                if (account.part().tryKeep(bytes)) {
+                    assertThat(granted.addAndGet(bytes)).isLessThanOrEqualTo(CAPACITY);
+                    granted.addAndGet(-bytes);
+                }
+            }
+        }
+    }
+}
