@@ -45,7 +45,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     /** A small shard's commit mostly waits for its syncs. */
     private static final int HURRIED_REPLICAS_AT_ONCE = 8;
 
-    private static final int MAX_QUEUED_REQUESTS = 10_000;
+    private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
     private final Catalog catalog;
@@ -57,13 +57,13 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final LongAdder refusals = new LongAdder();
     private final AtomicInteger hurried = new AtomicInteger();
     private final ThreadScheduler holds = new ThreadScheduler("holds");
-    private final ExecutorService requests = new ThreadPoolExecutor(
+    private final ExecutorService reads = new ThreadPoolExecutor(
             4,
             4,
             0,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_REQUESTS),
-            Thread.ofPlatform().name("group-requests-", 0).daemon().factory());
+            new LinkedBlockingQueue<>(MAX_QUEUED_READS),
+            Thread.ofPlatform().name("group-reads-", 0).daemon().factory());
     private final ScheduledExecutorService checkpoints = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("checkpoints").daemon().factory());
 
@@ -110,7 +110,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
         try {
             RaftReplica raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
-            GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, wallClock);
+            GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
             GroupReplica replica = new GroupReplica(
                     machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
             replicas.put(group.id(), replica);
@@ -219,12 +219,15 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         if (replica == null) {
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
+        if (request.operation() instanceof GroupCalls.Operation.Apply) {
+            return replica.answer(request);
+        }
         try {
-            return CompletableFuture.supplyAsync(() -> replica.answer(request), requests)
+            return CompletableFuture.supplyAsync(() -> replica.answer(request), reads)
                     .thenCompose(reply -> reply);
         } catch (RejectedExecutionException e) {
-            return CompletableFuture.completedFuture(new GroupCalls.Reply.Refused(
-                    ErrorCode.OVERLOADED, "the shard's leader has too many requests queued"));
+            return CompletableFuture.completedFuture(
+                    new GroupCalls.Reply.Refused(ErrorCode.OVERLOADED, "the shard's leader has too many reads queued"));
         }
     }
 
@@ -232,7 +235,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     @Override
     public void close() {
         checkpoints.shutdown();
-        requests.shutdown();
+        reads.shutdown();
         holds.close();
     }
 }

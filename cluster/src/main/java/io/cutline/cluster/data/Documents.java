@@ -15,6 +15,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
@@ -31,7 +33,18 @@ public final class Documents {
     /** Keeps a huge bulk from holding up other writes to its groups. A larger document has an entry to itself. */
     private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+    /** The most that a bulk waits for others to share its call to a leader. */
+    private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
+
+    private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
+
     private final LeaderCall.Context context;
+
+    /** A group, as a bulk found it. Bulks that found it otherwise do not share a call. */
+    private record Destination(UUID group, int epoch, int shardCount) {}
+
+    /** Bulks that come to this node together go to a group's leader as one request, with one id. */
+    private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
         this(transport, scheduler, health, catalog, Tree.DEFAULT);
@@ -41,6 +54,8 @@ public final class Documents {
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler));
+        // A batcher that is forgotten still sends what it has.
+        scheduler.repeat(FORGET_EVERY, calls::clear);
     }
 
     /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
@@ -83,20 +98,25 @@ public final class Documents {
 
     private record Routed(int position, int shard, Write write) {}
 
+    /** Some of one bulk's writes to one group, in the bulk's order. */
+    private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
+
     /** Sends one entry's worth, and the rest when that is done. */
     private CompletableFuture<Void> sendFrom(
             int start, IndexInfo index, GroupInfo group, List<Routed> writes, WriteResult[] results) {
         if (start == writes.size()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<Routed> chunk = new ArrayList<>();
-        for (int bytes = 0;
-                start + chunk.size() < writes.size() && bytes < MAX_ENTRY_BYTES;
-                bytes += sizeOf(chunk.getLast().write())) {
-            chunk.add(writes.get(start + chunk.size()));
+        int end = start;
+        long bytes = 0;
+        while (end < writes.size() && bytes < MAX_ENTRY_BYTES) {
+            bytes += WriteEntry.sizeOf(writes.get(end++).write());
         }
-        chunk.sort(Comparator.comparingInt(Routed::shard));
-        return apply(index, group, chunk)
+        List<Routed> chunk = writes.subList(start, end);
+        return calls.computeIfAbsent(
+                        new Destination(group.id(), index.epoch(), group.shardCount()),
+                        _ -> new Batcher<>(context.scheduler(), MOST_WAIT_FOR_CALL, this::sendTogether))
+                .add(new Chunk(index, group, chunk), bytes)
                 .handle((written, failure) -> {
                     if (failure != null) {
                         CutlineException coded = CutlineException.of(failure);
@@ -112,6 +132,32 @@ public final class Documents {
                 .thenCompose(next -> sendFrom(next, index, group, writes, results));
     }
 
+    /** Gives each chunk's results, in the order of its writes. */
+    private CompletableFuture<List<List<WriteResult>>> sendTogether(List<Chunk> chunks) {
+        Chunk newest = chunks.getFirst();
+        List<Routed> all = new ArrayList<>();
+        for (Chunk chunk : chunks) {
+            newest = chunk.index().mapping().isNewerThan(newest.index().mapping()) ? chunk : newest;
+            chunk.writes().forEach(routed -> all.add(new Routed(all.size(), routed.shard(), routed.write())));
+        }
+        // The sort is stable, so writes to one document stay in order.
+        all.sort(Comparator.comparingInt(Routed::shard));
+        return apply(newest.index(), newest.group(), all).thenApply(written -> {
+            WriteResult[] inOrder = new WriteResult[all.size()];
+            for (int i = 0; i < inOrder.length; i++) {
+                inOrder[all.get(i).position()] = written.get(i);
+            }
+            List<List<WriteResult>> results = new ArrayList<>();
+            int from = 0;
+            for (Chunk chunk : chunks) {
+                results.add(Arrays.asList(inOrder)
+                        .subList(from, from + chunk.writes().size()));
+                from += chunk.writes().size();
+            }
+            return results;
+        });
+    }
+
     private CompletableFuture<List<WriteResult>> apply(IndexInfo index, GroupInfo group, List<Routed> byShard) {
         List<WriteEntry.ShardWrites> shards = new ArrayList<>();
         for (Routed routed : byShard) {
@@ -122,19 +168,6 @@ public final class Documents {
         }
         return LeaderCall.start(context, index, group, new Operation.Apply(UUID.randomUUID(), index.mapping(), shards))
                 .thenApply(result -> ((Result.Written) result).results());
-    }
-
-    private static int sizeOf(Write write) {
-        return 64
-                + write.id().length()
-                + switch (write) {
-                    case Write.Index put -> put.source().length;
-                    case Write.Create create -> create.source().length;
-                    case Write.Update update ->
-                        update.doc().length
-                                + update.upsert().map(source -> source.length).orElse(0);
-                    case Write.Delete _ -> 0;
-                };
     }
 
     /** Puts the index's mapping in each group's log, so that every later write is parsed by it, whichever node sends it. */
@@ -159,8 +192,8 @@ public final class Documents {
 
     private static <T> CompletableFuture<List<T>> forEachGroup(
             IndexInfo index, Function<GroupInfo, CompletableFuture<T>> call) {
-        List<CompletableFuture<T>> calls = index.groups().stream().map(call).toList();
-        return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> calls.stream().map(CompletableFuture::join).toList());
+        List<CompletableFuture<T>> each = index.groups().stream().map(call).toList();
+        return CompletableFuture.allOf(each.toArray(CompletableFuture[]::new))
+                .thenApply(_ -> each.stream().map(CompletableFuture::join).toList());
     }
 }

@@ -5,6 +5,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Tag;
 import io.cutline.shard.Lookup;
+import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.util.List;
 import java.util.UUID;
@@ -34,7 +35,17 @@ final class GroupCalls {
 
     sealed interface Operation {
         @Tag(0)
-        record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {}
+        record Apply(UUID id, Mapping mapping, List<WriteEntry.ShardWrites> shards) implements Operation {
+            int bytes() {
+                int bytes = 0;
+                for (WriteEntry.ShardWrites shard : shards) {
+                    for (Write write : shard.writes()) {
+                        bytes += WriteEntry.sizeOf(write);
+                    }
+                }
+                return bytes;
+            }
+        }
 
         @Tag(1)
         record Get(int shard, String id) implements Operation {}

@@ -10,12 +10,15 @@ import io.cutline.cluster.raft.NotAppended;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -24,28 +27,43 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
+    /** An entry costs three syncs and a dozen threads a wake-up, whatever its size, so under load they are this far apart. */
+    private static final Duration MOST_WAIT_FOR_ENTRY = Duration.ofMillis(25);
+
     private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
     private final WriteAdmission admission;
     private final InstantSource wallClock;
 
-    /** Entries of {@code submittedTerm} that may be in the log and are not applied yet. One whose fate is unknown stays. */
-    private final Map<UUID, CompletableFuture<Outcome>> submitted = new ConcurrentHashMap<>();
+    private final Scheduler scheduler;
+
+    /** Requests of {@code submittedTerm} that were taken and are not answered yet. One whose fate is unknown stays. */
+    private final Map<UUID, CompletableFuture<Reply>> submitted = new ConcurrentHashMap<>();
 
     private long submittedTerm;
+
+    /** Makes the entries of {@code submittedTerm}. Each term has its own, so no request rides in another term's entry. */
+    private Batcher<Operation.Apply, Reply> entries;
 
     GroupLeader(
             LeaderLog raft,
             GroupMachine machine,
             Timeline timeline,
             WriteAdmission admission,
+            Scheduler scheduler,
             InstantSource wallClock) {
         this.raft = raft;
         this.machine = machine;
         this.timeline = timeline;
         this.admission = admission;
+        this.scheduler = scheduler;
         this.wallClock = wallClock;
+        entries = entriesOf(submittedTerm);
+    }
+
+    private Batcher<Operation.Apply, Reply> entriesOf(long term) {
+        return new Batcher<>(scheduler, MOST_WAIT_FOR_ENTRY, applies -> append(term, applies));
     }
 
     boolean isShortOfSpace() {
@@ -59,7 +77,7 @@ final class GroupLeader {
                 : new GroupCalls.Leading.No();
     }
 
-    /** May read from disk before it returns, and throws UncheckedIOException if that fails. */
+    /** A write never blocks. A read may go to disk before it returns, and throws UncheckedIOException if that fails. */
     CompletableFuture<Reply> answer(Request request) {
         RaftReplica.Status status = raft.status();
         if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
@@ -102,49 +120,66 @@ final class GroupLeader {
         if (request.term() > submittedTerm) {
             submittedTerm = request.term();
             submitted.clear();
+            entries = entriesOf(submittedTerm);
         }
-        CompletableFuture<Outcome> underWay = submitted.get(apply.id());
+        CompletableFuture<Reply> underWay = submitted.get(apply.id());
         if (underWay != null) {
-            return underWay.thenCompose(this::acknowledge);
+            return underWay.copy();
         }
         return switch (machine.recent().recall(apply.id(), request.afterIndex())) {
             // A later leader's write is for that leader to reveal.
             case Recall.Applied(Outcome outcome)
             when outcome.position().term() > request.term() -> CompletableFuture.completedFuture(new Reply.NotLeader());
-            case Recall.Applied(Outcome outcome) -> acknowledge(outcome);
+            case Recall.Applied(Outcome outcome) ->
+                timeline.reveal(outcome.note()).thenApply(_ -> done(outcome));
             case Recall.Forgotten _ ->
                 CompletableFuture.completedFuture(
                         new Reply.Forgotten(raft.status().appliedIndex()));
-            case Recall.NotApplied _ -> submit(request.term(), apply);
+            case Recall.NotApplied _ -> submit(apply);
         };
     }
 
-    private CompletableFuture<Reply> submit(long term, Operation.Apply apply) {
-        Optional<Mapping> mapping = Optional.of(apply.mapping()).filter(sent -> sent.isNewerThan(machine.mapping()));
-        byte[] entry = Codec.of(WriteEntry.class)
-                .encode(new WriteEntry(apply.id(), wallClock.millis(), mapping, apply.shards()));
-        int bytes = entry.length;
+    private CompletableFuture<Reply> submit(Operation.Apply apply) {
+        int bytes = apply.bytes();
         Optional<Reply.Refused> refusal = admission.admit(bytes);
         if (refusal.isPresent()) {
             return CompletableFuture.completedFuture(refusal.get());
         }
-        CompletableFuture<Outcome> outcome = raft.submit(term, entry).thenApply(Outcome.class::cast);
+        CompletableFuture<Reply> reply = entries.add(apply, bytes);
         UUID id = apply.id();
-        submitted.put(id, outcome);
-        outcome.whenComplete((_, failure) -> {
-            admission.release(bytes);
-            // Either the recent outcomes answer for it now, or it may be submitted again.
-            if (failure == null || CutlineException.of(failure) instanceof NotAppended) {
-                submitted.remove(id, outcome);
-            }
-        });
-        return outcome.thenCompose(this::acknowledge);
+        submitted.put(id, reply);
+        // The caller gets a dependent future, so that giving up on it leaves the request among the submitted.
+        return reply.whenComplete((_, failure) -> {
+                    admission.release(bytes);
+                    // Either the recent outcomes answer for it now, or it may be submitted again.
+                    if (failure == null || CutlineException.of(failure) instanceof NotAppended) {
+                        submitted.remove(id, reply);
+                    }
+                })
+                .copy();
     }
 
-    private CompletableFuture<Reply> acknowledge(Outcome outcome) {
-        return timeline.reveal(outcome.note())
-                .thenApply(_ -> new Reply.Done(
-                        new Result.Written(outcome.results()),
-                        outcome.position().index()));
+    private CompletableFuture<List<Reply>> append(long term, List<Operation.Apply> applies) {
+        Optional<Mapping> mapping = applies.stream()
+                .map(Operation.Apply::mapping)
+                .reduce((newest, sent) -> sent.isNewerThan(newest) ? sent : newest)
+                .filter(sent -> sent.isNewerThan(machine.mapping()));
+        List<WriteEntry.Part> parts = applies.stream()
+                .map(apply -> new WriteEntry.Part(apply.id(), apply.shards()))
+                .toList();
+        byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(wallClock.millis(), mapping, parts));
+        return raft.submit(term, entry).thenCompose(applied -> acknowledge((List<?>) applied));
+    }
+
+    /** The parts of an entry share a note, and so a hold. */
+    private CompletableFuture<List<Reply>> acknowledge(List<?> applied) {
+        List<Outcome> outcomes = applied.stream().map(Outcome.class::cast).toList();
+        return timeline.reveal(outcomes.getFirst().note())
+                .thenApply(_ -> outcomes.stream().map(GroupLeader::done).toList());
+    }
+
+    private static Reply done(Outcome outcome) {
+        return new Reply.Done(
+                new Result.Written(outcome.results()), outcome.position().index());
     }
 }

@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Shard;
+import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,12 +14,20 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.lucene.util.IOUtils;
 
 /** Applies a group's log to its shards. A write gets its sequence number here, alike on every replica. */
 final class GroupMachine implements Machine, AutoCloseable {
+    /** In a replay a shard's commit may hold a write already, but not what became of it. */
+    private static final WriteResult REPLAYED =
+            new WriteResult.Failed(ErrorCode.UNAVAILABLE, "the write's result was lost in a restart");
+
     private final Path folder;
     private final Path current;
     private final Path replaced;
@@ -56,27 +65,46 @@ final class GroupMachine implements Machine, AutoCloseable {
         timeline.committed(files.seqNos());
     }
 
+    /** Gives an outcome for each of the entry's parts. */
     @Override
-    public synchronized Outcome apply(Position position, byte[] bytes) throws IOException {
+    public synchronized List<Outcome> apply(Position position, byte[] bytes) throws IOException {
         WriteEntry entry = Codec.of(WriteEntry.class).decode(bytes);
         entry.mapping().filter(sent -> sent.isNewerThan(mapping)).ifPresent(newer -> mapping = newer);
-        Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
-        List<WriteResult> results = new ArrayList<>();
-        for (WriteEntry.ShardWrites part : entry.shards()) {
-            Shard shard = files.shard(part.shard());
-            if (position.index() > shard.appliedLogIndex()) {
-                results.addAll(shard.apply(stamp, mapping, part.writes()));
-            } else {
-                // This is a replay, and the shard's commit holds the writes, but not what became of each.
-                WriteResult unknown =
-                        new WriteResult.Failed(ErrorCode.UNAVAILABLE, "the write's result was lost in a restart");
-                results.addAll(Collections.nCopies(part.writes().size(), unknown));
+        Map<Integer, Iterator<WriteResult>> byShard = applyToShards(position, entry);
+        applied = position;
+        Timeline.Note note = timeline.committed(files.seqNos());
+        List<Outcome> outcomes = new ArrayList<>();
+        for (WriteEntry.Part part : entry.parts()) {
+            List<WriteResult> results = new ArrayList<>();
+            for (WriteEntry.ShardWrites own : part.shards()) {
+                Iterator<WriteResult> ofShard = byShard.get(own.shard());
+                own.writes().forEach(_ -> results.add(ofShard.next()));
+            }
+            outcomes.add(new Outcome(position, note, results));
+            recent.add(part.id(), outcomes.getLast());
+        }
+        assert byShard.values().stream().noneMatch(Iterator::hasNext);
+        return outcomes;
+    }
+
+    /** A shard takes all its writes of an entry in one step, since a commit records only how far in the log it reaches. */
+    private Map<Integer, Iterator<WriteResult>> applyToShards(Position position, WriteEntry entry) throws IOException {
+        Map<Integer, List<Write>> byShard = new LinkedHashMap<>();
+        for (WriteEntry.Part part : entry.parts()) {
+            for (WriteEntry.ShardWrites own : part.shards()) {
+                byShard.computeIfAbsent(own.shard(), _ -> new ArrayList<>()).addAll(own.writes());
             }
         }
-        applied = position;
-        Outcome outcome = new Outcome(position, timeline.committed(files.seqNos()), results);
-        recent.add(entry.id(), outcome);
-        return outcome;
+        Shard.Stamp stamp = new Shard.Stamp(position.index(), position.term(), entry.timeMillis());
+        Map<Integer, Iterator<WriteResult>> results = new HashMap<>();
+        for (Map.Entry<Integer, List<Write>> writes : byShard.entrySet()) {
+            Shard shard = files.shard(writes.getKey());
+            List<WriteResult> ofShard = position.index() > shard.appliedLogIndex()
+                    ? shard.apply(stamp, mapping, writes.getValue())
+                    : Collections.nCopies(writes.getValue().size(), REPLAYED);
+            results.put(writes.getKey(), ofShard.iterator());
+        }
+        return results;
     }
 
     /** A note that covers all that a read which has just ended can have seen. It waits for an entry that is half applied. */

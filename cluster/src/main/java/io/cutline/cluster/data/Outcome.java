@@ -4,5 +4,5 @@ import io.cutline.cluster.raft.Machine;
 import io.cutline.shard.WriteResult;
 import java.util.List;
 
-/** What applying an entry gave: one result for each of its writes, in the entry's order. */
+/** What applying one part of an entry gave: a result for each of its writes, in the part's order. */
 record Outcome(Machine.Position position, Timeline.Note note, List<WriteResult> results) {}

@@ -49,7 +49,7 @@ final class RecentOutcomes {
         }
     }
 
-    /** Whether an entry was applied, given that it can only be after {@code afterIndex} in the log. */
+    /** Whether a request was applied, given that it can only be after {@code afterIndex} in the log. */
     synchronized Recall recall(UUID id, long afterIndex) {
         Kept kept = outcomes.get(id);
         if (kept != null) {
@@ -59,7 +59,7 @@ final class RecentOutcomes {
         return afterIndex >= completeAfterIndex ? new Recall.NotApplied() : new Recall.Forgotten();
     }
 
-    /** An entry counts as four results, so that empty ones are bounded too. */
+    /** A request counts as four results, so that empty ones are bounded too. */
     private static int weightOf(Outcome outcome) {
         return 4 + outcome.results().size();
     }

@@ -7,12 +7,28 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * One entry of a group's log.
+ * One entry of a group's log: the requests that reached its leader together. Each shard takes their writes in this order.
  *
- * @param id the same in every attempt to send these writes
- * @param mapping present where the sender knew fields that the group did not. In the log, so that every replica parses each
+ * @param mapping present where a sender knew fields that the group did not. In the log, so that every replica parses each
  *     document by the same mapping
  */
-record WriteEntry(UUID id, long timeMillis, Optional<Mapping> mapping, List<ShardWrites> shards) {
+record WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
+    /** @param id the same in every attempt to send these writes, whichever others share an entry with them */
+    record Part(UUID id, List<ShardWrites> shards) {}
+
     record ShardWrites(int shard, List<Write> writes) {}
+
+    /** Roughly what a write adds to an entry. */
+    static int sizeOf(Write write) {
+        return 64
+                + write.id().length()
+                + switch (write) {
+                    case Write.Index put -> put.source().length;
+                    case Write.Create create -> create.source().length;
+                    case Write.Update update ->
+                        update.doc().length
+                                + update.upsert().map(source -> source.length).orElse(0);
+                    case Write.Delete _ -> 0;
+                };
+    }
 }

@@ -89,7 +89,7 @@ class GroupCopyTest {
     @Test
     void aWriteTurnedAwayByAHandOverThatFailsIsTakenWhenItComesAgain() throws IOException {
         GroupLeader leader = new GroupLeader(
-                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), InstantSource.system());
+                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());
         GroupCalls.Request request = new GroupCalls.Request(
                 GROUP.id(),
                 1,
@@ -135,10 +135,12 @@ class GroupCopyTest {
     }
 
     private WriteResult apply(long timeMillis, Mapping known, Write write) throws IOException {
-        WriteEntry entry = new WriteEntry(UUID.randomUUID(), timeMillis, Optional.of(known), onShard(write));
+        WriteEntry entry = new WriteEntry(
+                timeMillis, Optional.of(known), List.of(new WriteEntry.Part(UUID.randomUUID(), onShard(write))));
         return machine.apply(
                         new Machine.Position(1, index++),
                         Codec.of(WriteEntry.class).encode(entry))
+                .getFirst()
                 .results()
                 .getFirst();
     }

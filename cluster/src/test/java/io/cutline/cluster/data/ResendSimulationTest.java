@@ -13,6 +13,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -38,6 +39,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,9 +47,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** The real path from a write's node to its leader's shard, over a model log, while leaders change and messages go astray. */
 class ResendSimulationTest {
     private static final List<String> MEMBERS = List.of("n0", "n1", "n2");
-    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, MEMBERS, MEMBERS);
-    private static final IndexInfo INDEX =
-            new IndexInfo("i", new UUID(0, 2), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(GROUP));
+
+    /** The nodes that take bulks beside the lone client. */
+    private static final List<String> CROWD = List.of("c1", "c2");
 
     @TempDir
     Path folder;
@@ -76,28 +78,54 @@ class ResendSimulationTest {
                         .allMatch(WriteResult.Applied.class::isInstance));
     }
 
+    /** Three nodes take bulks for two shards, so a request is resent in the company of others than it first had. */
+    @Test
+    void bulksThatShareCallsAndEntriesAreAppliedAtMostOnceAndGetTheirOwnAnswers() {
+        Seeds.run(100, 500, seed -> new Story(seed, true, List.of(), CROWD).run());
+    }
+
+    @Test
+    void whileNoReplicaRestartsEveryBulkOfACrowdGetsThrough() {
+        Seeds.run(
+                100,
+                500,
+                seed -> assertThat(new Story(seed, false, List.of(), CROWD).run())
+                        .allMatch(WriteResult.Applied.class::isInstance));
+    }
+
     private final class Story {
         private record Logged(long term, byte[] entry) {}
 
         private final long seed;
         private final boolean restarts;
         private final List<String> relays;
+        private final GroupInfo group;
+        private final IndexInfo index;
         private final ClusterState state;
         private final Simulation sim;
         private final ModelLog<Logged> log;
         private final Documents documents;
-        private final Map<String, ListShard> shards = new HashMap<>();
+        private final List<Documents> crowd;
+        private final Map<String, Map<Integer, ListShard>> shards = new HashMap<>();
         private final Map<String, GroupMachine> machines = new HashMap<>();
         private final Map<String, CompletableFuture<WriteResult>> answers = new LinkedHashMap<>();
         private final List<CompletableFuture<Lookup>> readsOfAcknowledged = new ArrayList<>();
 
         Story(long seed, boolean restarts, List<String> relays) {
+            this(seed, restarts, relays, List.of());
+        }
+
+        Story(long seed, boolean restarts, List<String> relays, List<String> others) {
             this.relays = relays;
+            int shardCount = others.isEmpty() ? 1 : 2;
+            group = new GroupInfo(new UUID(0, 1), 0, shardCount, MEMBERS, MEMBERS);
+            index = new IndexInfo(
+                    "i", new UUID(0, 2), 0, true, new IndexSettings(shardCount, 2, 1), Mapping.EMPTY, List.of(group));
             Map<String, NodeInfo> nodes = Stream.of(List.of("client"), relays, MEMBERS)
                     .flatMap(List::stream)
                     .filter(_ -> !relays.isEmpty())
                     .collect(Collectors.toMap(name -> name, name -> new NodeInfo(name, "", "", "", "", true, false)));
-            state = new ClusterState(1, nodes, Map.of("i", INDEX));
+            state = new ClusterState(1, nodes, Map.of("i", index));
             this.seed = seed;
             this.restarts = restarts;
             sim = new Simulation(seed);
@@ -106,6 +134,7 @@ class ResendSimulationTest {
             log.elect("n0", "n1");
             relays.forEach(name -> documentsOn(sim.start(name)));
             documents = documentsOn(sim.start("client"));
+            crowd = others.stream().map(name -> documentsOn(sim.start(name))).toList();
         }
 
         private Documents documentsOn(SimNode node) {
@@ -114,7 +143,10 @@ class ResendSimulationTest {
 
         Collection<WriteResult> run() {
             for (int step = 0; step < 400; step++) {
-                write("doc" + step);
+                write(documents, List.of("doc" + step));
+                if (!crowd.isEmpty()) {
+                    writeInACrowd(step);
+                }
                 if (sim.random().nextInt(10) == 0) {
                     fault();
                 }
@@ -127,16 +159,27 @@ class ResendSimulationTest {
             sim.run(Duration.ofSeconds(2));
             log.elect("n0", "n1");
             sim.run(Duration.ofSeconds(30));
-            judge(shards.get("n0").ids());
+            judge(shards.get("n0"));
+            if (!crowd.isEmpty()) {
+                assertThat(log.committed())
+                        .as("seed %d: a shared entry", seed)
+                        .anyMatch(logged -> Codec.of(WriteEntry.class)
+                                        .decode(logged.entry())
+                                        .parts()
+                                        .size()
+                                > 1);
+            }
             return answers.values().stream().map(CompletableFuture::join).toList();
         }
 
-        private void judge(List<String> applied) {
-            assertThat(applied).as("seed %d", seed).doesNotHaveDuplicates();
+        private void judge(Map<Integer, ListShard> applied) {
+            applied.values()
+                    .forEach(
+                            shard -> assertThat(shard.ids()).as("seed %d", seed).doesNotHaveDuplicates());
             answers.forEach((id, answer) -> {
                 assertThat(answer).as("seed %d: %s", seed, id).isCompleted();
                 if (answer.join() instanceof WriteResult.Applied(var _, Version version)) {
-                    assertThat(applied.indexOf(id))
+                    assertThat(applied.get(index.shardOf(id)).ids().indexOf(id))
                             .as("seed %d: the number of %s", seed, id)
                             .isEqualTo(version.seqNo());
                 }
@@ -147,17 +190,38 @@ class ResendSimulationTest {
                     .allMatch(read -> read.getNow(null) instanceof Lookup.Found);
         }
 
-        private void write(String id) {
-            CompletableFuture<WriteResult> answer = documents
-                    .write(INDEX, List.of(new Write.Create(id, new byte[0])))
-                    .thenApply(List::getFirst);
+        private void writeInACrowd(int step) {
+            for (int bulk = sim.random().nextInt(4); bulk > 0; bulk--) {
+                String prefix = "bulk " + step + "." + bulk + " doc";
+                write(
+                        crowd.get(sim.random().nextInt(crowd.size())),
+                        IntStream.rangeClosed(0, sim.random().nextInt(3))
+                                .mapToObj(i -> prefix + i)
+                                .toList());
+            }
+        }
+
+        private void write(Documents on, List<String> ids) {
+            CompletableFuture<List<WriteResult>> results = on.write(
+                    index,
+                    ids.stream()
+                            .<Write>map(id -> new Write.Create(id, new byte[0]))
+                            .toList());
+            for (String id : ids) {
+                expect(id, results.thenApply(all -> all.get(ids.indexOf(id))));
+            }
+        }
+
+        private void expect(String id, CompletableFuture<WriteResult> answer) {
             answers.put(id, answer);
             answer.thenAccept(result -> {
-                if (result instanceof WriteResult.Applied && sim.random().nextInt(4) == 0) {
+                if (result instanceof WriteResult.Applied
+                        && id.startsWith("doc")
+                        && sim.random().nextInt(4) == 0) {
                     // A new node knows no leader, so it may well ask a deposed one.
 
                     readsOfAcknowledged.add(
-                            documentsOn(sim.start("reader of " + id)).get(INDEX, id));
+                            documentsOn(sim.start("reader of " + id)).get(index, id));
                 }
             });
         }
@@ -192,7 +256,7 @@ class ResendSimulationTest {
                 case 5 -> sim.network().heal();
                 case 6 -> unchecked(() -> machines.get(name).checkpoint(() -> {}));
                 // A checkpoint cut short leaves a shard ahead of it.
-                case 7 -> shards.get(name).commit();
+                case 7 -> shards.get(name).get(0).commit();
                 default -> start(name);
             }
         }
@@ -204,14 +268,15 @@ class ResendSimulationTest {
                 Timeline timeline = new Timeline(node);
                 GroupMachine machine = new GroupMachine(
                         data,
-                        GROUP,
-                        (_, _) -> shards.computeIfAbsent(name, _ -> new ListShard())
+                        group,
+                        (_, shard) -> shards.computeIfAbsent(name, _ -> new HashMap<>())
+                                .computeIfAbsent(shard, _ -> new ListShard())
                                 .reopen(),
                         timeline);
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(
-                        led, machine, timeline, new WriteAdmission(data), InstantSource.fixed(Instant.EPOCH));
+                        led, machine, timeline, new WriteAdmission(data), node, InstantSource.fixed(Instant.EPOCH));
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));
@@ -220,7 +285,7 @@ class ResendSimulationTest {
 
         private final class Led implements LeaderLog {
             private final ModelLog<Logged>.Replica replica;
-            private final Map<Integer, Outcome> outcomes = new HashMap<>();
+            private final Map<Integer, List<Outcome>> outcomes = new HashMap<>();
 
             Led(SimNode node, GroupMachine machine) {
                 long replayAfter = machine.durable().index();

@@ -1,0 +1,113 @@
+package io.cutline.cluster.data;
+
+import io.cutline.core.rpc.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Group commit: what arrives while a batch is under way leaves together, as the next batch. So a lone writer never waits, and
+ * many writers share the cost of a call or a log entry. Thread-safe.
+ *
+ * <p>A batch leaves when the one before it has been answered, when that one has been under way for {@code mostWait}, or when it
+ * is full. A slow batch therefore holds up the next only briefly, and several may be under way at once.
+ */
+final class Batcher<T, R> {
+    /** Beyond this, sharing saves nothing that matters. An item is never divided, so a batch may be larger by one item. */
+    static final int FULL_BYTES = 128 << 10;
+
+    private final Scheduler scheduler;
+    private final Duration mostWait;
+    private final Function<List<T>, CompletableFuture<List<R>>> sender;
+    private Batch open = new Batch();
+
+    /** The batch that left last, while the open one should wait for it. Otherwise null. */
+    private Batch awaited;
+
+    private final class Batch {
+        final List<T> items = new ArrayList<>();
+        final CompletableFuture<List<R>> results = new CompletableFuture<>();
+        long bytes;
+        long leftNanos;
+        Scheduler.Timer timer = () -> {};
+    }
+
+    /** @param sender gives one result for each item, in order. It runs on any thread, and must not block */
+    Batcher(Scheduler scheduler, Duration mostWait, Function<List<T>, CompletableFuture<List<R>>> sender) {
+        this.scheduler = scheduler;
+        this.mostWait = mostWait;
+        this.sender = sender;
+    }
+
+    /** The item is sent exactly once, even if the future is cancelled. It fails if its batch does. */
+    CompletableFuture<R> add(T item, long bytes) {
+        Batch batch;
+        int place;
+        boolean leaves;
+        synchronized (this) {
+            batch = open;
+            place = batch.items.size();
+            batch.items.add(item);
+            batch.bytes += bytes;
+            long waitNanos = awaited == null ? 0 : awaited.leftNanos + mostWait.toNanos() - scheduler.nanoTime();
+            leaves = waitNanos <= 0 || batch.bytes >= FULL_BYTES;
+            if (leaves) {
+                close();
+            } else if (place == 0) {
+                batch.timer = scheduler.schedule(Duration.ofNanos(waitNanos), () -> sendIfOpen(batch));
+            }
+        }
+        CompletableFuture<R> result = batch.results.thenApply(results -> results.get(place));
+        if (leaves) {
+            send(batch);
+        }
+        return result;
+    }
+
+    private void sendIfOpen(Batch batch) {
+        synchronized (this) {
+            if (!batch.equals(open)) {
+                return;
+            }
+            close();
+        }
+        send(batch);
+    }
+
+    private void close() {
+        assert Thread.holdsLock(this) && !open.items.isEmpty();
+        open.timer.cancel();
+        open.leftNanos = scheduler.nanoTime();
+        awaited = open;
+        open = new Batch();
+    }
+
+    private void send(Batch batch) {
+        CompletableFuture.completedFuture(batch.items).thenCompose(sender).whenComplete((results, failure) -> {
+            answered(batch);
+            if (failure == null) {
+                batch.results.complete(results);
+            } else {
+                batch.results.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private void answered(Batch batch) {
+        Batch next;
+        synchronized (this) {
+            if (!batch.equals(awaited)) {
+                return;
+            }
+            awaited = null;
+            if (open.items.isEmpty()) {
+                return;
+            }
+            next = open;
+            close();
+        }
+        send(next);
+    }
+}

@@ -1,0 +1,51 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BatcherTest {
+    private final Simulation sim = new Simulation(1);
+    private final List<List<String>> sent = new ArrayList<>();
+    private final List<CompletableFuture<List<Integer>>> answers = new ArrayList<>();
+    private final Batcher<String, Integer> batcher = new Batcher<>(sim.start("n"), Duration.ofMillis(20), items -> {
+        sent.add(items);
+        answers.add(new CompletableFuture<>());
+        return answers.getLast();
+    });
+
+    @Test
+    void aLoneWriterNeverWaitsThoughItWritesAgainTheMomentItIsAnswered() {
+        batcher.add("a", 1).thenRun(() -> batcher.add("b", 1));
+        answers.getFirst().complete(List.of(1));
+        assertThat(sent).containsExactly(List.of("a"), List.of("b"));
+    }
+
+    @Test
+    void whatArrivesMeanwhileLeavesTogetherAndEachGetsItsOwnResult() {
+        batcher.add("a", 1);
+        batcher.add("b", 1).cancel(false);
+        CompletableFuture<Integer> c = batcher.add("c", 1);
+        answers.getFirst().completeExceptionally(new IllegalStateException());
+        answers.getLast().complete(List.of(2, 3));
+        sim.run(Duration.ofSeconds(1));
+        assertThat(sent).containsExactly(List.of("a"), List.of("b", "c"));
+        assertThat(c).isCompletedWithValue(3);
+    }
+
+    @Test
+    void aBatchThatIsNeverAnsweredHoldsUpTheNextOnlyBrieflyAndAFullOneNotAtAll() {
+        batcher.add("a", 1);
+        batcher.add("b", 1);
+        sim.run(Duration.ofMillis(15));
+        assertThat(sent).hasSize(1);
+        sim.run(Duration.ofMillis(10));
+        batcher.add("c", Batcher.FULL_BYTES);
+        assertThat(sent).containsExactly(List.of("a"), List.of("b"), List.of("c"));
+    }
+}
