@@ -69,7 +69,14 @@ public final class ClusterNode implements AutoCloseable {
     private ClusterNode(NodeConfig config, MeterRegistry meters, Deque<AutoCloseable> parts) throws IOException {
         this.parts = parts;
         NodeInfo self = new NodeInfo(
-                config.name(), config.transport(), config.http(), config.sql(), config.zone(), true, false);
+                config.name(),
+                config.transport(),
+                config.http(),
+                config.sql(),
+                config.zone(),
+                true,
+                false,
+                config.traits());
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(System::nanoTime));

@@ -1,6 +1,7 @@
 package io.cutline.cluster;
 
 import io.cutline.cluster.net.PeerTls;
+import io.cutline.cluster.state.NodeTraits;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public record NodeConfig(
         String http,
         String sql,
         String zone,
+        NodeTraits traits,
         List<String> seeds,
         Duration rebuildAfter,
         Optional<PeerTls> tls) {

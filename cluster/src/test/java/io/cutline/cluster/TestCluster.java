@@ -8,6 +8,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Write;
@@ -117,7 +118,17 @@ final class TestCluster implements AutoCloseable {
     ClusterNode startAs(int node, String name, Path disk) throws IOException {
         InetSocketAddress bind = new InetSocketAddress(InetAddress.getLoopbackAddress(), port(node));
         NodeConfig config = new NodeConfig(
-                name, disk, bind, "127.0.0.1:" + port(node), "", "", "", seeds, rebuildAfter, Optional.empty());
+                name,
+                disk,
+                bind,
+                "127.0.0.1:" + port(node),
+                "",
+                "",
+                "",
+                NodeTraits.DEFAULT,
+                seeds,
+                rebuildAfter,
+                Optional.empty());
         running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));
         if (!founded && IntStream.range(0, seeds.size()).allMatch(running::containsKey)) {
             founded = true;

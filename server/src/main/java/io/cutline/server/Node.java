@@ -2,6 +2,7 @@ package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
@@ -26,6 +27,7 @@ import io.cutline.server.rest.SqlEndpoint;
 import io.cutline.server.rest.UserEndpoints;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.Security;
+import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
 import io.cutline.view.ViewEngine;
 import io.cutline.view.ViewSettings;
@@ -144,7 +146,7 @@ public final class Node implements AutoCloseable {
         measure(bodies);
         ports.listen(
                 sql,
-                new PgProtocol(sessions, new Budget(budgetBytes / 4), meters, security),
+                new PgProtocol(clientSessions(), new Budget(budgetBytes / 4), meters, security),
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(
@@ -157,6 +159,16 @@ public final class Node implements AutoCloseable {
                 config.http(),
                 config.sql(),
                 config.transport());
+    }
+
+    private Sessions clientSessions() {
+        if (config.traits().coordinates()) {
+            return sessions;
+        }
+        return (_, _) -> {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "node [", config.name(), "] was started with --no-queries: send queries to another node");
+        };
     }
 
     private Authenticator authenticator(InetSocketAddress http, Optional<Security> security) {
@@ -179,7 +191,7 @@ public final class Node implements AutoCloseable {
         new DocumentEndpoints(cluster.catalog(), cluster.documents(), cuts).addTo(router);
         new BulkEndpoint(cluster.documents(), cuts).addTo(router);
         new ConsoleEndpoints(config.name(), cuts::ageMillis).addTo(router);
-        new SqlEndpoint(sessions).addTo(router);
+        new SqlEndpoint(clientSessions()).addTo(router);
         new QueryEndpoints(sessions.activity()).addTo(router);
         router.needing(Right.READ)
                 .add(

@@ -37,6 +37,7 @@ final class ViewOwners {
                 Comparator.comparingInt((IndexInfo index) -> index.settings().shards())
                         .thenComparing(IndexInfo::name));
         return catalog.state().nodes().values().stream()
+                .filter(node -> node.traits().coordinates())
                 .filter(this::isSettled)
                 .map(NodeInfo::name)
                 .sorted(byRank(largest.name().hashCode()))

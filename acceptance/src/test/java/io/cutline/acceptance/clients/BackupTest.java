@@ -80,7 +80,7 @@ class BackupTest {
     @Test
     void aNewClusterGivesEqualAnswers() throws IOException {
         rest.put("/awkward", """
-                {"settings": {"number_of_shards": 3, "number_of_replicas": 1, "max_terms_count": 99},
+                {"settings": {"number_of_shards": 3, "number_of_replicas": 1, "number_of_groups": 2, "max_terms_count": 99},
                  "mappings": {"properties": {"a.x": {"type": "long"}, "Z \\"": {"type": "text"}, "a.y": {"type": "date"}}}}""").require();
         rest.put("/bare", "{}").require();
         rest.put("/awkward/_doc/a%2Fb%22%0A%C3%A9", "{\"a\": {\"x\": 1},\r\n \"kept\": [1.10, {\"k\": \"\\n😀\"}]}")

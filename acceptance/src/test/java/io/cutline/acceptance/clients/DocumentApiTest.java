@@ -54,6 +54,19 @@ class DocumentApiTest {
     }
 
     @Test
+    void anIndexHasTheGroupsThatItIsCreatedWith() {
+        String definition = "{\"settings\": {\"number_of_shards\": 5, \"number_of_groups\": %s}}";
+        for (String wrong : List.of("0", "6", "-1", "\"many\"")) {
+            assertError(first.put("/grouped", definition.formatted(wrong)), 400, "illegal_argument_exception");
+        }
+        first.put("/grouped", definition.formatted(5)).require();
+        assertThat(second.get("/grouped/_settings").json().toString())
+                .contains("\"number_of_groups\":\"5\"", "\"current_groups\":\"5\"");
+        assertThat(second.get("/docs/_settings").json().toString()).contains("\"number_of_groups\":\"auto\"");
+        first.delete("/grouped").require();
+    }
+
+    @Test
     void aDocumentIsSeenAtOnceThroughAnotherNode() {
         String path = "/docs/_doc/a%2Fb%20%C3%A9";
         Response created = first.put(path, "{\"n\": 1, \"extra\": [1.10]}");

@@ -3,6 +3,7 @@ package io.cutline.acceptance.fuzz;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.server.Node;
@@ -76,6 +77,7 @@ final class Victim implements AutoCloseable {
                 text(http),
                 text(sql),
                 "",
+                NodeTraits.DEFAULT,
                 List.of(text(transport)),
                 NodeConfig.DEFAULT_REBUILD_AFTER,
                 Optional.empty());

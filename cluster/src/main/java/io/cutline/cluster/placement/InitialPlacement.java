@@ -5,11 +5,10 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -19,6 +18,9 @@ public final class InitialPlacement {
     /** A group applies its log on one thread and is copied whole, so it is kept from growing large. */
     private static final int MAX_SHARDS_PER_GROUP = 100;
 
+    /** With fewer sets than this, the nodes that are left over are too large a part of the cluster to leave idle. */
+    private static final int MANY_SETS = 4;
+
     private InitialPlacement() {}
 
     /** How many voters the metadata should have among so many nodes. Two are safer than one against a lost disk. */
@@ -27,18 +29,18 @@ public final class InitialPlacement {
     }
 
     /**
-     * The groups of a new index. Each takes a run of neighbours on the {@link Ring}, and the next goes on where it ends, from
-     * where the nodes are least loaded. Without zones, no node has two replicas or two leaders more than another.
+     * The groups of a new index, spread over the {@link ReplicaSet}s. Without zones, no node has two replicas or two leaders
+     * more than another.
      */
     public static List<GroupInfo> groups(ClusterState state, IndexSettings settings, RandomGenerator random) {
         int shards = settings.shards();
-        int count = Math.max(Math.min(shards, takers(state).size()), Math.ceilDiv(shards, MAX_SHARDS_PER_GROUP));
-        List<List<String>> runs = runs(state, count, settings.replicas() + 1, random);
+        int count = settings.groups() == IndexSettings.AUTO ? autoGroups(state, settings) : settings.groups();
+        List<List<String>> places = places(state, count, settings.replicas() + 1, random);
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < count; group++) {
             int first = group * shards / count;
             groups.add(
-                    GroupInfo.unstarted(newId(random), first, (group + 1) * shards / count - first, runs.get(group)));
+                    GroupInfo.unstarted(newId(random), first, (group + 1) * shards / count - first, places.get(group)));
         }
         return List.copyOf(groups);
     }
@@ -46,72 +48,80 @@ public final class InitialPlacement {
     /** An empty group with a new id, for the same shards as {@code old}. */
     public static GroupInfo replacement(
             ClusterState state, IndexSettings settings, GroupInfo old, RandomGenerator random) {
-        List<String> members = runs(state, 1, settings.replicas() + 1, random).getFirst();
+        List<String> members = places(state, 1, settings.replicas() + 1, random).getFirst();
         return GroupInfo.unstarted(newId(random), old.firstShard(), old.shardCount(), members);
     }
 
-    private static List<List<String>> runs(ClusterState state, int count, int wanted, RandomGenerator random) {
-        Ring ring = new Ring(state, takers(state));
-        int seats = ring.seats().size();
-        if (seats == 0) {
-            throw ErrorCode.UNAVAILABLE.error("no node can take a replica: all are down or draining");
+    /**
+     * A new index is empty and may grow to any size, so it gets enough groups to use every node. That is one for each node, unless
+     * the nodes have too few cores to apply so many logs at once: each further group then only adds entries and messages.
+     */
+    private static int autoGroups(ClusterState state, IndexSettings settings) {
+        List<String> takers = dataTakers(state);
+        int width = settings.replicas() + 1;
+        int sets = takers.size() / width;
+        int cores = takers.stream()
+                .mapToInt(node -> state.nodes().get(node).traits().cores())
+                .max()
+                .orElse(1);
+        int fewest = Math.ceilDiv(settings.shards(), MAX_SHARDS_PER_GROUP);
+        int count = sets >= MANY_SETS && cores < width
+                ? sets * Math.max(cores, Math.ceilDiv(fewest, sets))
+                : Math.max(takers.size(), fewest);
+        return Math.min(count, settings.shards());
+    }
+
+    /** The nodes of each of so many groups. Groups of one set come together, so that a set holds one range of shards. */
+    private static List<List<String>> places(ClusterState state, int count, int wanted, RandomGenerator random) {
+        List<String> takers = dataTakers(state);
+        if (takers.isEmpty()) {
+            throw ErrorCode.UNAVAILABLE.error("no node can take a replica: all are down, draining or hold no data");
         }
-        int width = Math.min(wanted, seats);
-        // When the runs come back to where they began, they move on by one seat, so that other nodes lead.
-        int period =
-                seats / BigInteger.valueOf(width).gcd(BigInteger.valueOf(seats)).intValue();
-        int[] starts = IntStream.range(0, count)
-                .map(group -> group * width + group / period)
-                .toArray();
-        int turn = bestTurn(state, ring.seats(), starts, width, random);
-        return IntStream.of(starts)
-                .mapToObj(start -> ring.run(start + turn, width))
+        int width = Math.min(wanted, takers.size());
+        Ring ring = new Ring(state, takers);
+        NodeCounts held = NodeCounts.replicas(state.dataGroups());
+        NodeCounts led = NodeCounts.leaders(state.dataGroups());
+        List<ReplicaSet> sets = ring.sets(width);
+        int[] shares = shares(sets, count, held, random);
+        return IntStream.range(0, sets.size())
+                .mapToObj(set -> sets.get(set).deal(shares[set], held, led, random))
+                .flatMap(List::stream)
+                .map(preferred -> ring.acrossZones(preferred, width))
                 .toList();
     }
 
-    /** How far to turn the runs, so that replicas are even, then leave no scattered gaps, and then leaders are even. */
-    private static int bestTurn(
-            ClusterState state, List<String> seats, int[] starts, int width, RandomGenerator random) {
-        record Turn(int seats, long replicas, long steps, long leaders) {}
-        int size = seats.size();
-        int[] held = seats.stream()
-                .mapToInt(NodeCounts.replicas(state.dataGroups())::get)
-                .toArray();
-        int[] led = seats.stream()
-                .mapToInt(NodeCounts.leaders(state.dataGroups())::get)
-                .toArray();
-        List<Turn> turns = new ArrayList<>();
-        for (int turn = 0; turn < size; turn++) {
-            int[] load = held.clone();
-            long leaders = 0;
-            for (int start : starts) {
-                leaders += led[(start + turn) % size];
-                for (int replica = 0; replica < width; replica++) {
-                    load[(start + turn + replica) % size]++;
-                }
-            }
-            long squares =
-                    IntStream.of(load).mapToLong(each -> (long) each * each).sum();
-            long steps = IntStream.range(0, size)
-                    .map(i -> Math.abs(load[i] - load[(i + 1) % size]))
-                    .sum();
-            turns.add(new Turn(turn, squares, steps, leaders));
-        }
+    /** How many groups each set gets. Each goes where this index is thinnest, and among equals where there is least of all. */
+    private static int[] shares(List<ReplicaSet> sets, int count, NodeCounts held, RandomGenerator random) {
+        int[] shares = new int[sets.size()];
+        double[] load = sets.stream().mapToDouble(set -> set.mean(held)).toArray();
         // Indices that are created at once see the same loads, and should not all choose alike.
-        Collections.shuffle(turns, random);
-        return Collections.min(
-                        turns,
-                        Comparator.comparingLong(Turn::replicas)
-                                .thenComparingLong(Turn::steps)
-                                .thenComparingLong(Turn::leaders))
-                .seats();
+        int[] luck = random.ints(sets.size()).toArray();
+        PriorityQueue<Integer> next = new PriorityQueue<>(
+                Comparator.<Integer>comparingInt(set -> sets.get(set).mostHeld(shares[set] + 1))
+                        .thenComparingInt(set -> sets.get(set).leastHeld(shares[set]))
+                        .thenComparingDouble(set -> load[set])
+                        .thenComparingInt(set -> luck[set]));
+        IntStream.range(0, sets.size()).forEach(next::add);
+        for (int group = 0; group < count; group++) {
+            int set = next.remove();
+            shares[set]++;
+            next.add(set);
+        }
+        return shares;
     }
 
-    /** The nodes that may be given a replica. */
+    /** The nodes that may be given a replica of the metadata. */
     static List<String> takers(ClusterState state) {
         return state.nodes().values().stream()
                 .filter(node -> node.up() && !node.draining())
                 .map(NodeInfo::name)
+                .toList();
+    }
+
+    /** The nodes that may be given a replica of an index. */
+    static List<String> dataTakers(ClusterState state) {
+        return takers(state).stream()
+                .filter(node -> state.nodes().get(node).traits().holdsData())
                 .toList();
     }
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +31,7 @@ public final class PlacementPlanner {
     private final Set<String> gone;
     private final RandomGenerator random;
     private final Set<String> takers;
+    private final Set<String> dataTakers;
     private final NodeCounts allReplicas;
     private final NodeCounts allLeaders;
     private final NodeCounts arrivals;
@@ -41,6 +43,7 @@ public final class PlacementPlanner {
         this.gone = gone;
         this.random = random;
         takers = new LinkedHashSet<>(InitialPlacement.takers(state));
+        dataTakers = Set.copyOf(InitialPlacement.dataTakers(state));
         allReplicas = NodeCounts.replicas(state.dataGroups());
         allLeaders = NodeCounts.leaders(state.dataGroups());
         arrivals = NodeCounts.of(state.dataGroups()
@@ -49,7 +52,7 @@ public final class PlacementPlanner {
                         group.target().stream().filter(node -> !group.members().contains(node))));
         state.dataGroups()
                 .forEach(group -> group.target().stream()
-                        .filter(takers::contains)
+                        .filter(dataTakers::contains)
                         .forEach(node -> completions
                                 .computeIfAbsent(Set.copyOf(without(group.target(), node)), _ -> new TreeSet<>())
                                 .add(node)));
@@ -65,6 +68,9 @@ public final class PlacementPlanner {
             return List.of();
         }
         planVoters();
+        if (dataTakers.isEmpty()) {
+            return List.copyOf(changes);
+        }
         for (Consumer<IndexInfo> step :
                 List.<Consumer<IndexInfo>>of(this::repair, this::evenCopies, this::evenLeaders)) {
             int before = changes.size();
@@ -139,7 +145,7 @@ public final class PlacementPlanner {
     }
 
     private void repair(GroupInfo group, int wanted, Takers choice) {
-        if (!group.target().stream().allMatch(node -> group.members().contains(node) || takers.contains(node))) {
+        if (!group.target().stream().allMatch(node -> group.members().contains(node) || dataTakers.contains(node))) {
             // The move cannot end. Call it off, and plan afresh from there.
             retarget(group, group.members(), choice);
             return;
@@ -162,8 +168,8 @@ public final class PlacementPlanner {
 
     private void evenCopies(IndexInfo index) {
         Takers choice = takersOf(index);
-        for (GroupInfo group : index.groups()) {
-            if (isAtRest(group) && takers.containsAll(group.members())) {
+        for (GroupInfo group : straysFirst(index.groups())) {
+            if (isAtRest(group) && dataTakers.containsAll(group.members())) {
                 // Among equals the last goes, since the first leads.
                 group.target().reversed().stream()
                         .sorted(choice.replicas().lightestFirst().reversed())
@@ -172,6 +178,21 @@ public final class PlacementPlanner {
                         .ifPresent(target -> retarget(group, target, choice));
             }
         }
+    }
+
+    /** Groups that share their nodes with few others are the first to move, so that a set which a repair broke up forms again. */
+    private static List<GroupInfo> straysFirst(List<GroupInfo> groups) {
+        Map<Set<String>, Long> sharing = groups.stream()
+                .collect(Collectors.groupingBy(group -> Set.copyOf(group.target()), Collectors.counting()));
+        NodeCounts held = NodeCounts.replicas(groups.stream());
+        Map<GroupInfo, Long> missed = new HashMap<>();
+        for (GroupInfo group : groups) {
+            int most = group.target().stream().mapToInt(held::get).max().orElseThrow();
+            missed.put(group, most - sharing.get(Set.copyOf(group.target())));
+        }
+        return groups.stream()
+                .sorted(Comparator.<GroupInfo, Long>comparing(missed::get).reversed())
+                .toList();
     }
 
     /** Zones come before load. No move crowds a zone more, so moves still come to an end. */
@@ -196,7 +217,7 @@ public final class PlacementPlanner {
         for (GroupInfo group : index.groups()) {
             String from = group.target().getFirst();
             group.members().stream()
-                    .filter(takers::contains)
+                    .filter(dataTakers::contains)
                     .min(leaders.lightestFirst())
                     .filter(to -> isAtRest(group) && (isLeaving(group, from) || leaders.improvesByMoving(from, to)))
                     .ifPresent(to -> {
@@ -218,7 +239,9 @@ public final class PlacementPlanner {
     private boolean isLeaving(GroupInfo group, String node) {
         NodeInfo info = state.nodes().get(node);
         return gone.contains(node)
-                || (info != null && info.draining())
+                || (info != null
+                        && (info.draining()
+                                || (group.shardCount() > 0 && !info.traits().holdsData())))
                 || (!group.members().contains(node) && !state.isUp(node));
     }
 

@@ -10,10 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/**
- * The nodes that take replicas, in one order for all indices, with the zones taking turns. A new group lies on the nodes
- * from some seat on, so however many groups there are, there are no more sets of three that share data than nodes.
- */
+/** The nodes that take replicas, in one order for all indices, with the zones taking turns. */
 final class Ring {
     private final ClusterState state;
     private final List<String> seats;
@@ -33,26 +30,35 @@ final class Ring {
                 .toList();
     }
 
-    List<String> seats() {
-        return seats;
+    /** Divides the nodes into sets of {@code width} neighbours. The last also takes those that are left over. */
+    List<ReplicaSet> sets(int width) {
+        int count = seats.size() / width;
+        return IntStream.range(0, count)
+                .mapToObj(set -> new ReplicaSet(
+                        seats.subList(set * width, set == count - 1 ? seats.size() : (set + 1) * width), width))
+                .toList();
     }
 
-    /** The node at a seat and its next neighbours, passing over those of a zone that has more than another. */
-    List<String> run(int seat, int length) {
-        List<String> run = new ArrayList<>();
-        while (run.size() < length) {
+    /** The first nodes of {@code preferred}, passing over those of a zone that has more than another, if need be for their neighbours. */
+    List<String> acrossZones(List<String> preferred, int length) {
+        int seat = seats.indexOf(preferred.getFirst());
+        List<String> candidates = new ArrayList<>(preferred);
+        candidates.addAll(seats.subList(seat, seats.size()));
+        candidates.addAll(seats.subList(0, seat));
+        List<String> chosen = new ArrayList<>();
+        while (chosen.size() < length) {
             String best = null;
             int leastCrowding = Integer.MAX_VALUE;
-            for (int step = 0; step < seats.size() && leastCrowding > 0; step++) {
-                String node = seats.get((seat + step) % seats.size());
-                int crowding = Zones.crowding(state, node, run);
-                if (crowding < leastCrowding && !run.contains(node)) {
+            for (int i = 0; i < candidates.size() && leastCrowding > 0; i++) {
+                String node = candidates.get(i);
+                int crowding = Zones.crowding(state, node, chosen);
+                if (crowding < leastCrowding && !chosen.contains(node)) {
                     best = node;
                     leastCrowding = crowding;
                 }
             }
-            run.add(best);
+            chosen.add(best);
         }
-        return List.copyOf(run);
+        return List.copyOf(chosen);
     }
 }

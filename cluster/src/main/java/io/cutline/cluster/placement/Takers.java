@@ -28,7 +28,7 @@ final class Takers {
         this.replicas = replicas;
         this.arrivals = arrivals;
         this.completions = completions;
-        zones = InitialPlacement.takers(state).stream()
+        zones = InitialPlacement.dataTakers(state).stream()
                 .collect(Collectors.groupingBy(state::zoneOf, TreeMap::new, Collectors.toCollection(ArrayList::new)));
     }
 

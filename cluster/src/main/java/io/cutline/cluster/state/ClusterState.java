@@ -86,7 +86,7 @@ public record ClusterState(
 
     /**
      * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
-     * members, up or not. After an accepted loss, the operator has chosen to go on with what is left.
+     * members that hold data, up or not. After an accepted loss, the operator has chosen to go on with what is left.
      */
     public boolean awaitsSecondReplica(IndexInfo index, GroupInfo group) {
         return group.members().size() == 1 && index.settings().replicas() > 0 && index.epoch() == 0 && staying() >= 3;
@@ -96,7 +96,9 @@ public record ClusterState(
     private long staying() {
         return Stream.concat(nodes.keySet().stream(), metadata.members().stream())
                 .distinct()
-                .filter(node -> !nodes.containsKey(node) || !nodes.get(node).draining())
+                .map(nodes::get)
+                .filter(node ->
+                        node == null || (!node.draining() && node.traits().holdsData()))
                 .count();
     }
 

@@ -45,6 +45,11 @@ public record GroupInfo(
         return shard >= firstShard && shard < firstShard + shardCount;
     }
 
+    /** The nodes that can serve reads of this group. */
+    public List<String> readers() {
+        return members;
+    }
+
     /** Whether the node is one of the {@link #hosts}. */
     public boolean isOn(String node) {
         return members.contains(node) || target.contains(node) || abandoned.contains(node);

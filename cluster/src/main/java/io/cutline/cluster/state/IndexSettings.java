@@ -2,14 +2,28 @@ package io.cutline.cluster.state;
 
 import io.cutline.core.ErrorCode;
 
-/** What an index is created with. */
-public record IndexSettings(int shards, int replicas, int maxTermsCount) {
+/**
+ * What an index is created with.
+ *
+ * @param groups how many Raft groups the shards share, or {@link #AUTO}
+ */
+public record IndexSettings(int shards, int replicas, int maxTermsCount, int groups) {
+    public static final int AUTO = 0;
+
     public static final IndexSettings DEFAULT = new IndexSettings(1, 2, 65_000);
 
     public IndexSettings {
         require("number_of_shards", shards, 1, 4096);
         require("number_of_replicas", replicas, 0, 6);
         require("max_terms_count", maxTermsCount, 1, Integer.MAX_VALUE);
+        if (groups != AUTO) {
+            require("number_of_groups", groups, 1, shards);
+        }
+    }
+
+    /** Leaves the number of groups to the cluster. */
+    public IndexSettings(int shards, int replicas, int maxTermsCount) {
+        this(shards, replicas, maxTermsCount, AUTO);
     }
 
     private static void require(String name, long value, long least, long most) {

@@ -8,6 +8,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.data.Mapping;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Random histories of nodes and indices, with moves that end at random times. Every plan is checked as it is made. */
 class PlacementPlannerTest {
@@ -55,6 +58,85 @@ class PlacementPlannerTest {
                     .isLessThanOrEqualTo(1);
             assertThat(world.gap(NodeCounts.leaders(groups.stream()))).as(story).isLessThanOrEqualTo(1);
         }
+    }
+
+    @Test
+    void aChosenNumberOfGroupsIsEvenAndLiesOnSetsThatHoldTheSameShards() {
+        SplittableRandom random = new SplittableRandom(seed);
+        for (int run = 0; run < 2000; run++) {
+            int nodes = random.nextInt(3, random.nextBoolean() ? 10 : 100);
+            int count = random.nextInt(1, random.nextBoolean() ? 10 : 481);
+            World world = new World(random, nodes);
+            List<GroupInfo> groups = InitialPlacement.groups(world.state, new IndexSettings(480, 2, 1, count), random);
+            String story = "seed %d: %d groups on %d nodes".formatted(seed, count, nodes);
+            assertThat(groups).as(story).hasSize(count);
+            assertThat(world.gap(NodeCounts.replicas(groups.stream())))
+                    .as(story)
+                    .isLessThanOrEqualTo(1);
+            assertThat(world.gap(NodeCounts.leaders(groups.stream()))).as(story).isLessThanOrEqualTo(1);
+            assertThat(nodesOutsideSets(groups)).as(story).isLessThanOrEqualTo(nodes % 3 == 0 ? 0 : 3 + nodes % 3);
+        }
+    }
+
+    /** The nodes that hold groups of more than one set of nodes. */
+    private static long nodesOutsideSets(List<GroupInfo> groups) {
+        NodeCounts sets = NodeCounts.of(groups.stream()
+                .map(group -> Set.copyOf(group.members()))
+                .distinct()
+                .flatMap(Set::stream));
+        return groups.stream()
+                .flatMap(group -> group.members().stream())
+                .distinct()
+                .filter(node -> sets.get(node) > 1)
+                .count();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "6, 4, 480, 6", "6, 1, 480, 6", "3, 8, 480, 5", "6, 4, 4, 4", "30, 16, 30, 30",
+        "64, 1, 480, 21", "64, 2, 480, 42", "64, 1, 8, 8", "12, 1, 480, 8", "1000, 1, 480, 333"
+    })
+    void autoUsesEveryNodeButGivesNoneMoreGroupsThanItCanRun(int nodes, int cores, int shards, int groups) {
+        World world = new World(new SplittableRandom(seed), 0);
+        IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(cores, true, true))));
+        assertThat(InitialPlacement.groups(world.state, new IndexSettings(shards, 2, 1), world.random))
+                .hasSize(groups);
+    }
+
+    private static NodeInfo node(String name, NodeTraits traits) {
+        return new NodeInfo(name, "", "", "", "", true, false, traits);
+    }
+
+    @Test
+    void aSetFormsAgainWhenItsLostNodeReturns() {
+        for (long history = seed; history < seed + 50; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, 3 * random.nextInt(3, 12));
+            List.of(480, 64).forEach(shards -> world.createIndex(shards, 2));
+            world.calmDown();
+            world.put(world.state.nodes().get("n1").asDown());
+            world.gone.add("n1");
+            world.settle();
+            world.calmDown();
+            for (IndexInfo index : world.state.indices().values()) {
+                assertThat(nodesOutsideSets(index.groups()))
+                        .as("seed %d", history)
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatHoldsNoDataIsGivenNoneAndLosesWhatItHad() {
+        World world = new World(new SplittableRandom(seed), 5);
+        world.createIndex(20, 2);
+        world.calmDown();
+        world.put(node("n1", new NodeTraits(4, false, true)));
+        world.createIndex(20, 2);
+        world.settle();
+        assertThat(world.state.dataGroups())
+                .allMatch(group -> !group.isOn("n1") && group.members().size() == 3);
+        assertThat(world.state.metadata().members()).contains("n1");
     }
 
     @Test

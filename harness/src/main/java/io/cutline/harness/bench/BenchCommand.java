@@ -8,13 +8,16 @@ import io.cutline.harness.report.Recording;
 import io.cutline.harness.report.Setup;
 import io.cutline.harness.workload.Dataset;
 import io.cutline.harness.workload.Profile;
+import io.cutline.harness.workload.Table;
 import io.cutline.tools.client.Router;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -51,6 +54,14 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--replicas", paramLabel = "N", description = "Copies of each shard, beyond the first.")
     int replicas = 2;
+
+    @Option(
+            names = "--groups",
+            split = ",",
+            paramLabel = "INDEX=N",
+            showDefaultValue = Visibility.NEVER,
+            description = "The number_of_groups of some indices, as in orders=20,suppliers=1 (default: auto).")
+    Map<String, Integer> groups = new LinkedHashMap<>();
 
     @Option(names = "--load-only", description = "Stops after the load.")
     boolean loadOnly;
@@ -123,6 +134,10 @@ public final class BenchCommand implements Callable<Integer> {
         require(
                 !traffic.surges() || traffic.seconds > 2 * traffic.surgeMarginSeconds,
                 "--duration must exceed twice --surge-margin");
+        require(
+                profile.tables().stream().map(Table::index).toList().containsAll(groups.keySet()),
+                "--groups names an index that the profile lacks");
+        require(groups.isEmpty() || !skipLoad, "--groups applies to the load, so it cannot go with --skip-load");
         require(traffic.connections > 0, "--connections must be positive");
         require(traffic.writeRate >= 0 && traffic.joinRate(profile) >= 0, "a rate cannot be negative");
         require(fault.kinds.isEmpty() || cluster.startsCluster(), "--fault needs a cluster that bench starts itself");
@@ -146,7 +161,7 @@ public final class BenchCommand implements Callable<Integer> {
                 profile, seed, router.nodes().size());
         var data = new Dataset(profile, seed);
         long start = System.nanoTime();
-        new Loader(router, data).load(replicas, _ -> {});
+        new Loader(router, data, Loader.USUAL_TERM_CAP, groups).load(replicas, _ -> {});
         double seconds = (System.nanoTime() - start) / 1e9;
         records.noteLoad(data);
         System.out.printf("Loaded %,d documents in %.1f s%n", profile.documents(), seconds);

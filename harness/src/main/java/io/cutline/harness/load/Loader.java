@@ -36,6 +36,7 @@ public final class Loader {
     private final Router router;
     private final Dataset data;
     private final int termCap;
+    private final Map<String, Integer> groups;
     private final RestClient rest;
     private final BulkClient bulks;
 
@@ -45,6 +46,12 @@ public final class Loader {
 
     /** @param termCap the indices' {@code max_terms_count} */
     public Loader(Router router, Dataset data, int termCap) {
+        this(router, data, termCap, Map.of());
+    }
+
+    /** @param groups {@code number_of_groups} by index. Those that are left out get the default */
+    public Loader(Router router, Dataset data, int termCap, Map<String, Integer> groups) {
+        this.groups = groups;
         this.router = router;
         this.data = data;
         this.termCap = termCap;
@@ -93,13 +100,16 @@ public final class Loader {
     private void create(Table table, int replicas) {
         Map<String, Object> properties = new LinkedHashMap<>();
         table.fields().forEach(field -> properties.put(field.name(), Map.of("type", field.type())));
-        var settings = Map.of(
+        Map<String, Object> settings = new LinkedHashMap<>(Map.of(
                 "number_of_shards",
                 data.profile().shards(table),
                 "number_of_replicas",
                 replicas,
                 "max_terms_count",
-                termCap);
+                termCap));
+        if (groups.containsKey(table.index())) {
+            settings.put("number_of_groups", groups.get(table.index()));
+        }
         rest.put(
                         "/" + table.index(),
                         Json.write(Map.of("settings", settings, "mappings", Map.of("properties", properties))))

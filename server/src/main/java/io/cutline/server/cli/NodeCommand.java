@@ -1,6 +1,7 @@
 package io.cutline.server.cli;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.server.Node;
 import io.cutline.server.security.Credentials;
@@ -66,6 +67,14 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--zone", description = "What it may fail together with. A shard's replicas go to different zones.")
     String zone = "";
 
+    @Option(names = "--no-data", description = "Gives the node no replica of an index, and moves away any that it has.")
+    boolean noData;
+
+    @Option(
+            names = "--no-queries",
+            description = "Makes the node refuse SQL from clients. It still scans for other nodes.")
+    boolean noQueries;
+
     @Option(
             names = "--rebuild-after",
             paramLabel = "TIME",
@@ -98,6 +107,7 @@ final class NodeCommand implements Callable<Integer> {
                 host + ":" + httpPort,
                 host + ":" + sqlPort,
                 zone,
+                new NodeTraits(Runtime.getRuntime().availableProcessors(), !noData, !noQueries),
                 seeds,
                 rebuildAfter,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());

@@ -77,7 +77,9 @@ public final class CatEndpoints {
                 "metadata_leader",
                 "cut_assembler",
                 "master",
-                "cluster_manager");
+                "cluster_manager",
+                "holds_data",
+                "coordinates");
         for (NodeInfo node : new TreeMap<>(health.state().nodes()).values()) {
             Optional<String> name = Optional.of(node.name());
             List<Health.Replica> replicas = health.replicas().stream()
@@ -97,7 +99,9 @@ public final class CatEndpoints {
                     leader,
                     leader,
                     mark,
-                    mark);
+                    mark,
+                    node.traits().holdsData(),
+                    node.traits().coordinates());
         }
         return table.toReply(request);
     }

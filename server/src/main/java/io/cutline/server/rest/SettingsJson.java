@@ -11,6 +11,8 @@ import io.cutline.server.http.Json;
 final class SettingsJson {
     private static final String SHARDS = "number_of_shards";
     private static final String REPLICAS = "number_of_replicas";
+    private static final String GROUPS = "number_of_groups";
+    private static final String AUTO = "auto";
     private static final String REFRESH = "refresh_interval";
     private static final String NEVER = "-1";
     private static final String MAX_TERMS = "max_terms_count";
@@ -20,7 +22,7 @@ final class SettingsJson {
     static IndexSettings parse(JsonNode settings) {
         ObjectNode flat = Json.object();
         flatten("", Json.asObject(settings, "settings"), flat);
-        Json.allowOnly(flat, "settings", SHARDS, REPLICAS, REFRESH, MAX_TERMS);
+        Json.allowOnly(flat, "settings", SHARDS, REPLICAS, GROUPS, REFRESH, MAX_TERMS);
         // Clients send this, but every write is readable as soon as it is applied. It is checked, and not kept.
         if (flat.hasNonNull(REFRESH) && !flat.get(REFRESH).asText().equals(NEVER)) {
             TimeValue.parse(REFRESH, flat.get(REFRESH).asText());
@@ -29,7 +31,19 @@ final class SettingsJson {
         return new IndexSettings(
                 integer(flat, SHARDS, defaults.shards()),
                 integer(flat, REPLICAS, defaults.replicas()),
-                integer(flat, MAX_TERMS, defaults.maxTermsCount()));
+                integer(flat, MAX_TERMS, defaults.maxTermsCount()),
+                groups(flat));
+    }
+
+    private static int groups(ObjectNode flat) {
+        if (!flat.hasNonNull(GROUPS) || flat.get(GROUPS).asText().equals(AUTO)) {
+            return IndexSettings.AUTO;
+        }
+        if (!flat.get(GROUPS).asText().matches("[1-9][0-9]{0,8}")) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    GROUPS, " must be auto, or from 1 to ", SHARDS, ", but is ", flat.get(GROUPS));
+        }
+        return Integer.parseInt(flat.get(GROUPS).asText());
     }
 
     static ObjectNode render(IndexInfo index) {
@@ -38,6 +52,8 @@ final class SettingsJson {
         json.putObject("index")
                 .put(SHARDS, Integer.toString(settings.shards()))
                 .put(REPLICAS, Integer.toString(settings.replicas()))
+                .put(GROUPS, settings.groups() == IndexSettings.AUTO ? AUTO : Integer.toString(settings.groups()))
+                .put("current_groups", Integer.toString(index.groups().size()))
                 .put(MAX_TERMS, Integer.toString(settings.maxTermsCount()))
                 .put("uuid", index.uuid().toString());
         return json;
