@@ -2,6 +2,7 @@ package io.cutline.tools.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -123,16 +124,27 @@ public final class RestClient {
         return send(method, path, "application/json", json);
     }
 
+    /** Posts, and returns as soon as an answer of any status begins. The node can send only as much as is read. */
+    public InputStream stream(String path, String json) {
+        return exchange("POST", path, "application/json", json, HttpResponse.BodyHandlers.ofInputStream())
+                .body();
+    }
+
     private Response send(String method, String path, String contentType, String body) {
+        HttpResponse<String> response = exchange(method, path, contentType, body, HttpResponse.BodyHandlers.ofString());
+        return new Response(response.statusCode(), response.body());
+    }
+
+    private <T> HttpResponse<T> exchange(
+            String method, String path, String contentType, String body, HttpResponse.BodyHandler<T> reader) {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(SCHEME + address + path))
                 .header("Content-Type", contentType)
                 .method(method, HttpRequest.BodyPublishers.ofString(body));
         Login.GIVEN.ifPresent(login -> request.header("Authorization", login.authorization()));
         // A request's own timeout ends with the headers, and a node may stall after those.
-        var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        var pending = http.sendAsync(request.build(), reader);
         try {
-            HttpResponse<String> response = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-            return new Response(response.statusCode(), response.body());
+            return pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException | TimeoutException | InterruptedException e) {
             pending.cancel(true);
             if (e instanceof InterruptedException) {

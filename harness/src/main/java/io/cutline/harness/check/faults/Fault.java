@@ -40,6 +40,10 @@ public enum Fault {
     RECREATE_PAUSED,
     RECREATE_SPLIT,
     HUNGRY_QUERY,
+    QUERY_FLOOD,
+    WRITE_FLOOD,
+    WIPE_IN_FLOOD,
+    STALLED_CLIENTS,
     ROTTING_FILES,
     ADD_NODE;
 
@@ -73,6 +77,7 @@ public enum Fault {
         return switch (this) {
             case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> LONG;
             case RECREATE_CUT_OFF, RECREATE_PAUSED, RECREATE_SPLIT -> LONG;
+            case QUERY_FLOOD, WRITE_FLOOD, STALLED_CLIENTS -> LONG;
             default -> SHORT;
         };
     }
@@ -101,6 +106,7 @@ public enum Fault {
     boolean hitsOneNode() {
         return switch (this) {
             case LAST_NODE, KILL_ALL, KILL_ALL_LOSE_DISK, STALE_WIPED_DOWN, STORM, RECREATE_SPLIT -> false;
+            case QUERY_FLOOD, WRITE_FLOOD, WIPE_IN_FLOOD -> false;
             default -> true;
         };
     }

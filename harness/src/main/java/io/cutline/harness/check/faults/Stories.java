@@ -51,6 +51,7 @@ final class Stories {
 
     void tell(Step step, int victim) {
         var independence = new Independence(cluster, notebook, length);
+        var overloads = new Overloads(rig, notebook, length);
         Runnable story = switch (step.fault()) {
             case KILL -> () -> restart(victim, () -> {});
             case PAUSE -> () -> pause(victim);
@@ -89,6 +90,10 @@ final class Stories {
             case RECREATE_PAUSED -> () -> recreateWhilePaused(victim);
             case RECREATE_SPLIT -> () -> recreateWithoutTwo(victim);
             case HUNGRY_QUERY -> () -> new HungryQueries(rig, notebook, length).sendTo(victim);
+            case QUERY_FLOOD -> overloads::floodWithQueries;
+            case WRITE_FLOOD -> overloads::floodWithWrites;
+            case WIPE_IN_FLOOD -> () -> overloads.wipeDuringFlood(victim, others(victim));
+            case STALLED_CLIENTS -> () -> overloads.stallClients(victim);
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
         };

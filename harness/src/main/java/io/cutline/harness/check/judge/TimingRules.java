@@ -103,12 +103,14 @@ record TimingRules(Events events, Findings findings) {
                 () -> line);
     }
 
-    private static long percentile(List<Span> spans, int percent) {
+    /** In milliseconds, and 0 if there are no spans. */
+    static long percentile(List<Span> spans, int percent) {
         return spans.stream()
-                .map(TimingRules::millis)
+                .mapToLong(TimingRules::millis)
                 .sorted()
-                .toList()
-                .get(Math.ceilDiv(spans.size() * percent, 100) - 1);
+                .limit(Math.ceilDiv(spans.size() * percent, 100))
+                .max()
+                .orElse(0);
     }
 
     private void failures() {

@@ -1,6 +1,7 @@
 package io.cutline.harness.check.seen;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /** One thing that a client saw. */
@@ -121,6 +122,33 @@ public sealed interface Event {
     record Deletion(long acknowledged, List<Look> reads, List<Look> writes) implements Event {}
 
     record Look(Span span, String what, boolean found) {}
+
+    /**
+     * Several times as many requests as the cluster can serve.
+     *
+     * @param capacity how many it served in a second, just before
+     * @param to when the last was sent
+     */
+    record Flood(Excess of, double capacity, long from, long to, List<Reply> replies) implements Event {}
+
+    enum Excess {
+        QUERIES,
+        WRITES;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /**
+     * @param served 1 for an answer, or the share of a bulk's writes that was saved
+     * @param failure anything but success or a refusal for overload
+     */
+    record Reply(Span span, double served, Optional<String> failure) {}
+
+    /** @param stalled when the last of them had stopped reading its answer */
+    record StalledClients(long from, long stalled, long to) implements Event {}
 
     /** The reply to a query that needs a shard of which no copy is up. */
     record LostShardQuery(Span span, String index, int status, String body) implements Event {}

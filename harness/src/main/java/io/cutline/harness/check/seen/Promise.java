@@ -10,6 +10,7 @@ public enum Promise {
     AVAILABLE("6 Available"),
     NO_STALE_VOICE("7 No stale voice"),
     INDEPENDENT_SHARDS("8 Independent shards"),
+    NO_COLLAPSE("9 No collapse"),
     AT_MOST_ONCE("Applied at most once"),
     REFUSED_IS_NOT_APPLIED("4xx is not applied"),
     CONDITIONS("Conditional writes"),

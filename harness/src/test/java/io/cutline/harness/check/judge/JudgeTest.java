@@ -13,6 +13,7 @@ import io.cutline.harness.check.seen.Position;
 import io.cutline.harness.check.seen.Promise;
 import io.cutline.harness.check.seen.Span;
 import io.cutline.harness.check.seen.Version;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -68,6 +69,14 @@ class JudgeTest {
                     List.of(look(11_999, false), look(12_001, true))),
             new Event.LostShardQuery(span(12_000), "left", 503, "no copy of shard 0 of left"),
             new Event.Uncovered(span(20_100), 300, "the cut was made during the fault"),
+            flood(70, 4_000, Optional.empty()),
+            new Event.Fault(new Period("flood", OptionalInt.empty(), nanos(50_000), nanos(80_000))),
+            new Event.StalledClients(nanos(70_000), nanos(72_000), nanos(80_000)),
+            join(51_000, 1_000, 5_000),
+            new Event.FailedRead(span(51_000), Mode.REFRESH, "53000 a probe may be refused"),
+            new Event.Bulk(span(51_000), 100, true),
+            join(57_000, 100, 100),
+            join(71_000, 3_000, 100),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
@@ -121,6 +130,30 @@ class JudgeTest {
                         Promise.AVAILABLE,
                         "writes stall",
                         new Event.Bulk(new Span(0, nanos(15_500), nanos(20_600)), 100, true)),
+                lie(Promise.NO_COLLAPSE, "the rate falls", flood(69, 4_000, Optional.empty())),
+                lie(Promise.NO_COLLAPSE, "refusals come late", flood(70, 4_001, Optional.empty())),
+                lie(Promise.NO_COLLAPSE, "the excess times out", flood(70, 4_000, Optional.of("no answer"))),
+                lie(
+                        Promise.NO_COLLAPSE,
+                        "a probe fails in a flood",
+                        new Event.FailedRead(span(51_000), Mode.REFRESH, "58000 no cut")),
+                lie(
+                        Promise.NO_COLLAPSE,
+                        "light joins are refused",
+                        new Event.Join(span(51_000), 0, Optional.of("53000 too many"))),
+                lie(Promise.NO_COLLAPSE, "light joins wait", join(51_100, 1_001, 100), join(51_200, 1_001, 100)),
+                lie(Promise.NO_COLLAPSE, "cuts stall in a flood", join(51_000, 10, 5_001)),
+                lie(Promise.NO_COLLAPSE, "queries crowd out writes", new Event.Bulk(span(51_000), 0, false)),
+                lie(
+                        Promise.NO_COLLAPSE,
+                        "refusals outlast the flood",
+                        new Event.FailedRead(span(57_000), Mode.REFRESH, "53000 too many")),
+                lie(Promise.NO_COLLAPSE, "slowness outlasts the flood", join(57_000, 101, 100)),
+                lie(
+                        Promise.NO_COLLAPSE,
+                        "stalled clients take all the memory",
+                        new Event.Join(span(71_000), 0, Optional.of("53200 no memory"))),
+                lie(Promise.NO_COLLAPSE, "stalled clients slow others", join(73_000, 101, 100)),
                 lie(Promise.REPEATABLE_READ, "40001 while healthy", new Event.Uncovered(span(3_000), 300, "no")),
                 lie(Promise.NO_STALE_VOICE, "doubtful copies answer", get(21_500, A2, 2, false)),
                 lie(
@@ -194,6 +227,23 @@ class JudgeTest {
     private static Event timedWrites(long usualMillis, long slowestMillis) {
         var usual = new Span(0, 0, nanos(usualMillis));
         return new Event.WriteTimes(1, List.of(span(0)), List.of(usual, usual, new Span(0, 0, nanos(slowestMillis))));
+    }
+
+    /** Two seconds of queries, to a cluster that can answer 100 a second. Two more are not answered. */
+    private static Event flood(int answeredInSecondHalf, long millisToRefuse, Optional<String> failure) {
+        var answer = new Event.Reply(span(51_500), 1, Optional.empty());
+        var other = new Event.Reply(new Span(0, nanos(50_000), nanos(50_000 + millisToRefuse)), 0, failure);
+        return new Event.Flood(
+                Event.Excess.QUERIES,
+                100,
+                nanos(50_000),
+                nanos(52_000),
+                Stream.concat(Collections.nCopies(answeredInSecondHalf, answer).stream(), Stream.of(other, other))
+                        .toList());
+    }
+
+    private static Event join(long at, long millis, long ageMillis) {
+        return new Event.Join(new Span(0, nanos(at), nanos(at + millis)), ageMillis, Optional.empty());
     }
 
     private static Event.Look look(long at, boolean found) {
