@@ -51,7 +51,7 @@ class TakeoverTest {
 
     @Test
     void aFollowerThatAloneIsSlowLeavesTheLeaderBeAndIsNotHandedTheLead() throws IOException {
-        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
             TestGroup.Node leader = group.leader("a");
             group.assertWhole();
             long term = leader.term();
