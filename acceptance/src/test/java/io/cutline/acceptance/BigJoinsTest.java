@@ -94,7 +94,8 @@ class BigJoinsTest {
     }
 
     private static boolean isIdle(LocalCluster cluster, int node) {
-        return Stream.of("cutline_queries_running", "cutline_query_memory_bytes", "cutline_query_spill_bytes")
+        return Stream.of(
+                        "cutline_queries_running", "cutline_memory_bytes{use=\"queries\"}", "cutline_query_spill_bytes")
                 .allMatch(name -> gauge(cluster, node, name) == 0);
     }
 

@@ -4,6 +4,7 @@ import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.data.WriteAdmission;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
@@ -22,6 +23,7 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.settings.NodeSettings;
@@ -79,7 +81,7 @@ public final class ClusterNode implements AutoCloseable {
                 config.traits());
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
-        shardStore = own(new LuceneShardStore(System::nanoTime));
+        shardStore = own(new LuceneShardStore(memory, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
         PeerHealth health = new PeerHealth(transport, pings);
         detours = new Detours(transport, pings, health, () -> catalog().state());
@@ -92,7 +94,13 @@ public final class ClusterNode implements AutoCloseable {
                 scheduler,
                 () -> discovery.roster().map(Roster::group));
         metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
-        data = own(new DataService(detours, catalog, raft, shardStore, config.data(), InstantSource.system()));
+        data = own(new DataService(
+                detours,
+                catalog,
+                raft,
+                shardStore,
+                new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
+                InstantSource.system()));
         documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);
         replicaManager = own(new ReplicaManager(
@@ -110,12 +118,7 @@ public final class ClusterNode implements AutoCloseable {
                 .register(meters);
         FunctionCounter.builder("cutline.cut.refusals", data, service -> (double) service.refusals())
                 .register(meters);
-        Gauge.builder("cutline.shard.cached", shardStore::cachedBytes)
-                .baseUnit("bytes")
-                .register(meters);
-        Gauge.builder("cutline.shard.off.heap", shardStore::offHeapBytes)
-                .baseUnit("bytes")
-                .register(meters);
+        MemoryMeters.register(memory, meters);
         discovery.start(catalog::leader);
         catalog.start(replicaManager::hasClosed, health::watch);
     }

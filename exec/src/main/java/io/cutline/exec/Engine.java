@@ -3,6 +3,7 @@ package io.cutline.exec;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
 import io.cutline.plan.logical.Plan;
@@ -47,4 +48,7 @@ public interface Engine {
 
     /** An account with one query's limit on this node, for what a statement holds outside the engine. The caller closes it. */
     Memory newAccount();
+
+    /** The pool that those accounts draw on. */
+    MemoryPool pool();
 }

@@ -4,6 +4,7 @@ import io.cutline.cluster.ClusterNode;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.exec.coordinator.EngineSettings;
@@ -55,9 +56,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-    /** A request is copied a few times on its way to the shards, so requests get only this part of the heap. */
-    private static final int HEAP_SHARES = 8;
-
     private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(5);
 
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -90,8 +88,8 @@ public final class Node implements AutoCloseable {
                 cluster.data(),
                 cluster.shardStore(),
                 config.data().resolve("spill"));
-        engine = new QueryEngine(host, EngineSettings.fromSystem(), meters);
-        views = new ViewEngine(engine, host, ViewSettings.fromSystem(), cuts::keep, meters);
+        engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), meters);
+        views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
         sessions = new SqlService(cluster.catalog(), cuts, views, queryThread, InstantSource.system());
     }
 
@@ -141,12 +139,12 @@ public final class Node implements AutoCloseable {
         cuts.start();
         WarmUp.run(cluster, config.seeds(), sessions);
         drills.start(cluster.shardStore(), config.data().resolve("drill"));
-        long budgetBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARES;
-        Budget bodies = new Budget(budgetBytes);
-        measure(bodies);
+        Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
+        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
+        measure();
         ports.listen(
                 sql,
-                new PgProtocol(clientSessions(), new Budget(budgetBytes / 4), meters, security),
+                new PgProtocol(clientSessions(), messages, meters, security),
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(
@@ -201,7 +199,7 @@ public final class Node implements AutoCloseable {
         return router;
     }
 
-    private void measure(Budget bodies) {
+    private void measure() {
         List.of(
                         new JvmMemoryMetrics(),
                         new JvmGcMetrics(),
@@ -211,7 +209,6 @@ public final class Node implements AutoCloseable {
                         new UptimeMetrics(),
                         sessions.activity())
                 .forEach(binder -> binder.bindTo(meters));
-        Gauge.builder("cutline.http.in.flight.bytes", bodies::usedBytes).register(meters);
         Gauge.builder("cutline.cut.age.seconds", () -> cuts.ageMillis() / 1000).register(meters);
         Gauge.builder("cutline.cut.leases", cuts::leases).register(meters);
     }

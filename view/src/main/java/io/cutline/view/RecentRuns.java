@@ -1,23 +1,21 @@
 package io.cutline.view;
 
-import java.util.LinkedHashMap;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.Optional;
-import java.util.SequencedMap;
 
 /** The last ordinary run of each query that this node has lately coordinated. Queries are known by a hash, which can cost only time. Thread-safe. */
 final class RecentRuns {
     private static final int MOST_KEPT = 1 << 14;
 
-    private final SequencedMap<Integer, ViewRequest.Run> runs = new LinkedHashMap<>(16, 0.75f, true);
+    private final Cache<Integer, ViewRequest.Run> runs =
+            CacheBuilder.newBuilder().maximumSize(MOST_KEPT).build();
 
-    synchronized Optional<ViewRequest.Run> last(int query) {
-        return Optional.ofNullable(runs.get(query));
+    Optional<ViewRequest.Run> last(int query) {
+        return Optional.ofNullable(runs.getIfPresent(query));
     }
 
-    synchronized void note(int query, ViewRequest.Run run) {
+    void note(int query, ViewRequest.Run run) {
         runs.put(query, run);
-        if (runs.size() > MOST_KEPT) {
-            runs.pollFirstEntry();
-        }
     }
 }

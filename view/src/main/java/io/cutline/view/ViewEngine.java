@@ -1,6 +1,7 @@
 package io.cutline.view;
 
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -57,6 +58,11 @@ public final class ViewEngine implements Engine, AutoCloseable {
     @Override
     public Memory newAccount() {
         return plain.newAccount();
+    }
+
+    @Override
+    public MemoryPool pool() {
+        return plain.pool();
     }
 
     @Override

@@ -189,7 +189,7 @@ final class ViewEntry {
 
     /** Never waits. */
     boolean closeIfUnusedFor(Duration time) {
-        if (owner.clock.nanoTime() - askedNanos < time.toNanos() || !lock.tryLock()) {
+        if (owner.clock.nanoTime() - askedNanos < time.toNanos() || lock.isHeldByCurrentThread() || !lock.tryLock()) {
             return false;
         }
         try {

@@ -9,7 +9,6 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.coordinator.QueryEngine;
 import io.cutline.exec.task.Fragment;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -42,7 +41,7 @@ final class ViewOwner implements AutoCloseable {
     final Scheduler clock;
     final ViewSettings settings;
     final Memory memory;
-    private final long answerBytes;
+    private final Memory changefeedMemory;
     private final Map<ByteBuffer, ViewEntry> entries = new ConcurrentHashMap<>();
     private final Map<Fragment.Target, Changefeed> changefeeds = new ConcurrentHashMap<>();
     private final Map<Execution.Reuse, Counter> answers = new EnumMap<>(Execution.Reuse.class);
@@ -58,14 +57,12 @@ final class ViewOwner implements AutoCloseable {
         this.engine = engine;
         this.clock = clock;
         this.settings = settings;
-        answerBytes = settings.memoryBytes() - settings.memoryBytes() / CHANGEFEED_SHARE;
-        memory = Memory.ofNode(answerBytes);
+        memory = Memory.of(settings.pool()).part();
+        changefeedMemory = Memory.of(settings.pool()).part();
+        settings.pool().addRevoker(this::revoke);
         for (Execution.Reuse how : Execution.Reuse.values()) {
             answers.put(how, meters.counter("cutline.view.answers", "how", how.toString()));
         }
-        Gauge.builder("cutline.view.memory", () -> memory.used() + changefeedBytes())
-                .baseUnit("bytes")
-                .register(meters);
     }
 
     /** Cancelling the future stops the work. */
@@ -106,11 +103,30 @@ final class ViewOwner implements AutoCloseable {
 
     /** What is left is for patching the answers that there are, and for their growth. */
     boolean hasRoomFor(double bytes) {
-        return memory.used() + bytes < 0.85 * answerBytes;
+        long allowance = settings.pool().allowanceBytes();
+        return memory.used() + bytes < 0.85 * (double) (allowance - changefeedShare(allowance));
     }
 
     private boolean hasRoomForChangefeeds() {
-        return changefeedBytes() < settings.memoryBytes() / CHANGEFEED_SHARE;
+        long bytes = changefeedBytes();
+        return changefeedMemory.tryKeep(bytes)
+                && bytes < changefeedShare(settings.pool().allowanceBytes());
+    }
+
+    private static long changefeedShare(long bytes) {
+        return bytes / CHANGEFEED_SHARE;
+    }
+
+    /** Drops views that are not being worked on, and then the changes that only they needed. */
+    private void revoke(long bytes) {
+        long goal = settings.pool().usedBytes() - bytes;
+        entries.values()
+                .removeIf(entry -> settings.pool().usedBytes() > goal
+                        && !entry.numbers().isEmpty()
+                        && entry.closeIfUnusedFor(Duration.ZERO));
+        if (settings.pool().usedBytes() > goal) {
+            sweep();
+        }
     }
 
     private long changefeedBytes() {
@@ -135,6 +151,7 @@ final class ViewOwner implements AutoCloseable {
                 .entrySet()
                 .removeIf(changefeed -> !followers.containsKey(changefeed.getKey())
                         && changefeed.getValue().askers() == 0);
+        changefeedMemory.tryKeep(changefeedBytes());
         return needed;
     }
 

@@ -1,16 +1,28 @@
 package io.cutline.view;
 
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSetting;
 
 /**
- * @param memoryBytes {@code cutline.view_memory}: what this node may keep for repeated queries. 0 turns views off
+ * @param pool for what this node keeps for repeated queries, up to {@code cutline.view_memory}. 0 turns views off
  * @param owners {@code cutline.view_owners}: at most this many nodes keep the answers of queries that have the same largest index. Each fetches all its changes
  * @param eager {@code cutline.view_eager}: keep a view whatever it costs. For tests
  */
-public record ViewSettings(long memoryBytes, int owners, boolean eager) {
+public record ViewSettings(ChildPool pool, int owners, boolean eager) {
+    /** For views that share no pool. */
+    public ViewSettings(long memoryBytes, int owners, boolean eager) {
+        this(MemoryPool.alone(MemoryUse.VIEWS, memoryBytes), owners, eager);
+    }
+
+    public long memoryBytes() {
+        return pool.limitBytes();
+    }
+
     /** As this node's settings say. */
-    public static ViewSettings fromSystem() {
+    public static ViewSettings in(MemoryPool pool) {
         return new ViewSettings(
-                NodeSetting.VIEW_MEMORY.value(), NodeSetting.VIEW_OWNERS.count(), NodeSetting.VIEW_EAGER.isOn());
+                pool.child(MemoryUse.VIEWS), NodeSetting.VIEW_OWNERS.count(), NodeSetting.VIEW_EAGER.isOn());
     }
 }

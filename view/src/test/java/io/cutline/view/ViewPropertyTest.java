@@ -76,7 +76,7 @@ class ViewPropertyTest {
                 before = now;
             }
             assertThat(patched).as("patched answers, -Dseed=" + SEED).hasValueGreaterThan(memory > 1 << 30 ? PLANS : 0);
-            assertThat(cluster.gauge("cutline.view.memory")).isLessThanOrEqualTo(2.0 * memory);
+            assertThat(cluster.viewBytes()).isLessThanOrEqualTo(2.0 * memory);
             cluster.awaitIdle();
         }
     }

@@ -221,7 +221,7 @@ class ViewTest {
         for (int i = 0; i < 3; i++) {
             assertThat(ask(JOINED).reuse()).isEqualTo(Reuse.NONE);
         }
-        assertThat(cluster.gauge("cutline.view.memory")).isZero();
+        assertThat(cluster.viewBytes()).isZero();
     }
 
     @Test
@@ -231,7 +231,7 @@ class ViewTest {
             cluster.load("orders", Collections.nCopies(5000, List.of("s1", 1)));
             assertThat(ask(Plans.count(Plans.scan("orders", 0))).reuse()).isEqualTo(Reuse.NONE);
         }
-        assertThat(cluster.gauge("cutline.view.memory")).isZero();
+        assertThat(cluster.viewBytes()).isZero();
     }
 
     /** The query needs only the last few orders, and its kept answer a count of ten billion pairs. */
@@ -250,7 +250,7 @@ class ViewTest {
             assertThat(TestCluster.rows(again)).containsExactly(List.of(99_999L));
             assertThat(again.analysis()).anyMatch(line -> line.endsWith("takes far longer than running it"));
         }
-        assertThat(cluster.gauge("cutline.view.memory")).isZero();
+        assertThat(cluster.viewBytes()).isZero();
     }
 
     private record Ran(List<List<Object>> rows, Execution.Stats stats) {}

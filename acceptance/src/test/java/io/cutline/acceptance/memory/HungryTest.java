@@ -65,7 +65,7 @@ class HungryTest {
         for (int node = 0; node < NODES; node++) {
             RestClient rest = cluster.rest(node);
             await().atMost(Duration.ofMinutes(2))
-                    .until(() -> rest.get("/metrics").body().contains("\ncutline_query_memory_bytes 0.0"));
+                    .until(() -> rest.get("/metrics").body().contains("\ncutline_memory_bytes{use=\"queries\"} 0.0"));
         }
     }
 

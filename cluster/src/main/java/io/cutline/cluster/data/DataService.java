@@ -72,14 +72,13 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             Catalog catalog,
             RaftHost raftHost,
             ShardStore store,
-            Path dataFolder,
-            InstantSource wallClock)
-            throws IOException {
+            WriteAdmission admission,
+            InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
         this.raftHost = raftHost;
         this.store = store;
-        this.admission = new WriteAdmission(dataFolder);
+        this.admission = admission;
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));

@@ -1,24 +1,32 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Whether this node, as a leader, takes more writes: it bounds the bytes under way, and stops short of a full disk. */
-final class WriteAdmission {
-    private static final long MAX_BYTES_UNDER_WAY = 64 << 20;
+public final class WriteAdmission {
     /** Room for the commits and merges by which a node gives space back. */
     private static final long MAX_RESERVE_BYTES = 256 << 20;
 
     private final FileStore disk;
     private final long reserveBytes;
-    private final AtomicLong bytesUnderWay = new AtomicLong();
+    private final ChildPool underWay;
 
+    /** One that belongs to no node's pool. */
     WriteAdmission(Path dataFolder) throws IOException {
+        this(dataFolder, MemoryPool.of(NodeSettings.inForce()).child(MemoryUse.WRITES));
+    }
+
+    public WriteAdmission(Path dataFolder, ChildPool underWay) throws IOException {
+        this.underWay = underWay;
         disk = Files.getFileStore(dataFolder);
         reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
     }
@@ -29,8 +37,7 @@ final class WriteAdmission {
             return Optional.of(
                     new GroupCalls.Reply.Refused(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full"));
         }
-        if (bytesUnderWay.addAndGet(bytes) > MAX_BYTES_UNDER_WAY) {
-            release(bytes);
+        if (!underWay.tryCharge(bytes)) {
             return Optional.of(new GroupCalls.Reply.Refused(
                     ErrorCode.OVERLOADED, "the shard's leader has too many writes under way"));
         }
@@ -43,7 +50,7 @@ final class WriteAdmission {
     }
 
     void release(int bytes) {
-        bytesUnderWay.addAndGet(-bytes);
+        underWay.release(bytes);
     }
 
     private long freeBytes() {

@@ -64,7 +64,8 @@ class DataServiceTest {
                 RatisHost raft = new RatisHost(
                         transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
                 LuceneShardStore store = new LuceneShardStore(System::nanoTime);
-                DataService data = new DataService(transport, catalog, raft, store, folder, InstantSource.system());
+                DataService data = new DataService(
+                        transport, catalog, raft, store, new WriteAdmission(folder), InstantSource.system());
                 GroupReplica _ = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
             await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));
             assertThat(data.shard(INDEX.uuid(), 0, 0)).isPresent();
@@ -97,7 +98,7 @@ class DataServiceTest {
                         catalog,
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
-                        folder,
+                        new WriteAdmission(folder),
                         InstantSource.system());
                 GroupReplica first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
                 GroupReplica second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {

@@ -3,6 +3,8 @@ package io.cutline.exec.coordinator;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -40,9 +43,16 @@ public final class QueryEngine implements Engine, AutoCloseable {
             Path spillFolder) {}
 
     private final Coordinator coordinator;
+    private final MemoryPool pool;
 
+    /** An engine that shares no pool. */
     public QueryEngine(Host host, EngineSettings settings, MeterRegistry meters) {
-        Memory memory = Memory.ofNode(settings.nodeMemoryBytes());
+        this(host, settings, MemoryPool.withLimits(Map.of(MemoryUse.QUERIES, settings.nodeMemoryBytes())), meters);
+    }
+
+    public QueryEngine(Host host, EngineSettings settings, MemoryPool pool, MeterRegistry meters) {
+        this.pool = pool;
+        Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
         SpillFolder spillFolder = new SpillFolder(host.spillFolder());
         Worker worker = new Worker(
@@ -60,7 +70,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 settings,
                 new ExchangeManager(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
-                new SampleCache(),
+                new SampleCache(pool.child(MemoryUse.PLANS)),
                 admission,
                 Executors.newCachedThreadPool(
                         Thread.ofPlatform().name("query-", 0).daemon().factory()),
@@ -77,7 +87,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 settings.pageBytes());
         relay.serve();
         host.transport().serve(JoinTask.RUN, (_, task) -> task.start(coordinator));
-        Gauge.builder("cutline.query.memory", memory::used).baseUnit("bytes").register(meters);
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
                 .baseUnit("bytes")
                 .register(meters);
@@ -109,6 +118,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
     @Override
     public Memory newAccount() {
         return coordinator.accounts().get();
+    }
+
+    @Override
+    public MemoryPool pool() {
+        return pool;
     }
 
     /** Scans one index at the query's cut, in place of the query's plan. */

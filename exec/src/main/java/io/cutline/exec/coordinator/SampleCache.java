@@ -8,16 +8,16 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.PooledCache;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.task.Fragment;
 import io.cutline.exec.task.Sample;
 import io.cutline.shard.ScanSpec;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 final class SampleCache {
     private static final int ROWS = 1024;
     private static final int MOST_BYTES = 128 << 10;
-    private static final int MOST_KEPT = 128;
+    private static final int ENTRY_BYTES = 1 << 10;
     /** Fewer cannot tell a rare value from a very rare one. */
     private static final int LEAST_MATCHES = 8;
 
@@ -56,7 +56,11 @@ final class SampleCache {
         }
     }
 
-    private final SequencedMap<Key, Known> kept = new LinkedHashMap<>(16, 0.75f, true);
+    private final PooledCache<Key, Known> kept;
+
+    SampleCache(ChildPool pool) {
+        kept = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4, 16 << 20));
+    }
 
     Sample sample(Fragment.Target target, ScanSpec spec, Source shard) {
         if (!spec.bloomPredicates().isEmpty() || spec.since().isPresent()) {
@@ -65,7 +69,7 @@ final class SampleCache {
         List<Integer> read = Exprs.columns(spec.filter()).stream().boxed().toList();
         Key key = new Key(target, read.stream().map(spec.columns()::get).toList());
         Expr filter = Exprs.remap(spec.filter(), read::indexOf);
-        return switch (get(key)) {
+        return switch (kept.get(key).orElse(null)) {
             case CachedSample cachedSample
             when cachedSample.serves(shard) -> count(cachedSample, filter).orElseGet(() -> shard.sample(spec));
             case Asked(long documents) -> {
@@ -81,15 +85,11 @@ final class SampleCache {
         };
     }
 
-    private synchronized Known get(Key key) {
-        return kept.get(key);
-    }
-
-    private synchronized void put(Key key, Known known) {
-        kept.put(key, known);
-        if (kept.size() > MOST_KEPT) {
-            kept.pollFirstEntry();
-        }
+    private void put(Key key, Known known) {
+        long rowBytes = known instanceof CachedSample sample
+                ? sample.rows.map(Batch::sizeInBytes).orElse(0L)
+                : 0;
+        kept.put(key, known, ENTRY_BYTES + Math.toIntExact(rowBytes));
     }
 
     /** Every so many writes, and so of every age. */

@@ -12,6 +12,7 @@ import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
@@ -218,6 +219,12 @@ public class TestCluster implements AutoCloseable {
                 .sum();
     }
 
+    public long queryBytes() {
+        return nodes.values().stream()
+                .mapToLong(node -> node.engine().pool().child(MemoryUse.QUERIES).usedBytes())
+                .sum();
+    }
+
     public long projectedScans() {
         return nodes.values().stream()
                 .mapToLong(node -> node.store().projectedScans())
@@ -226,15 +233,15 @@ public class TestCluster implements AutoCloseable {
 
     public void awaitIdle() {
         List<String> gauges = List.of(
-                "cutline.query.memory",
                 "cutline.query.spill",
                 "cutline.queries.running",
                 "cutline.queries.queued",
                 "cutline.scans.running",
                 "cutline.fragments.held");
-        await().atMost(Duration.ofSeconds(60))
-                .untilAsserted(() ->
-                        gauges.forEach(name -> assertThat(gauge(name)).as(name).isZero()));
+        await().atMost(Duration.ofSeconds(60)).untilAsserted(() -> {
+            assertThat(queryBytes()).isZero();
+            gauges.forEach(name -> assertThat(gauge(name)).as(name).isZero());
+        });
     }
 
     @Override

@@ -67,7 +67,7 @@ public final class HttpProtocol implements Protocol {
     /** Answers one request, and says whether the connection can take another. */
     private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
         Timer.Sample sample = Timer.start(meters);
-        Response response = new Response(client, head);
+        Response response = new Response(client, head, memory);
         String routeName = "none";
         boolean pretty = false;
         try (memory) {

@@ -1,6 +1,7 @@
 package io.cutline.server.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,11 +27,13 @@ final class Response extends OutputStream {
 
     private final Client client;
     private final HttpRequest request;
+    private final Budget.Share memory;
     private HttpResponse head;
     private ByteBuf pending = Unpooled.EMPTY_BUFFER;
     private boolean begun;
 
-    Response(Client client, HttpRequest request) {
+    Response(Client client, HttpRequest request, Budget.Share memory) {
+        this.memory = memory;
         this.client = client;
         this.request = request;
     }
@@ -115,20 +118,26 @@ final class Response extends OutputStream {
         if (!begun) {
             begun = true;
             HttpUtil.setTransferEncodingChunked(head, speaksHttp11());
-            client.send(head);
+            memory.send(client, head);
         }
-        client.send(new DefaultHttpContent(takePending()));
+        memory.send(client, new DefaultHttpContent(takePending()));
         pending = client.newBuffer();
     }
 
     private void end() {
         if (begun) {
-            client.send(new DefaultLastHttpContent(takePending()));
+            memory.send(client, new DefaultLastHttpContent(takePending()));
             return;
         }
         HttpUtil.setContentLength(head, pending.readableBytes());
-        client.send(new DefaultFullHttpResponse(
-                head.protocolVersion(), head.status(), takePending(), head.headers(), EmptyHttpHeaders.INSTANCE));
+        memory.send(
+                client,
+                new DefaultFullHttpResponse(
+                        head.protocolVersion(),
+                        head.status(),
+                        takePending(),
+                        head.headers(),
+                        EmptyHttpHeaders.INSTANCE));
     }
 
     private ByteBuf takePending() {

@@ -2,6 +2,9 @@ package io.cutline.server.net;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.Comparator;
@@ -10,80 +13,95 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Bounds the memory that clients' requests hold at once. A request that finds no room takes it from uploads that are waiting for
- * a slow client, so that however long those take, they keep nobody out.
+ * Charges clients' requests to a child of the memory pool. A request that finds no room takes it from those that are waiting for
+ * a slow client, to send or to read, so that however long those take, they keep nobody out.
  */
 public final class Budget {
-    /** An upload is slow once it has waited this long for its client, in all. */
+    /** A client is slow once its request has waited this long for it, in all. */
     private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private final ChildPool pool;
     private final long capacityBytes;
 
     /** Those that hold memory and are waiting for their clients. */
     private final Set<Share> waiting = new LinkedHashSet<>();
 
-    private long usedBytes;
-
-    public Budget(long capacityBytes) {
-        this.capacityBytes = capacityBytes;
+    public Budget(ChildPool pool) {
+        this.pool = pool;
+        capacityBytes = pool.limitBytes();
     }
 
-    public synchronized long usedBytes() {
-        return usedBytes;
+    /** One that belongs to no node's pool. */
+    public Budget(long capacityBytes) {
+        this(MemoryPool.alone(MemoryUse.HTTP_REQUESTS, capacityBytes));
+    }
+
+    public long usedBytes() {
+        return pool.usedBytes();
     }
 
     public Share newShare() {
         return new Share();
     }
 
-    /** Ends slow uploads, the largest first, until this many more bytes fit. Ends none if that would not be enough. */
-    private boolean makeRoom(long bytes) {
-        if (usedBytes + bytes <= capacityBytes) {
-            return true;
-        }
+    /** Ends the requests of slow clients, the largest first, until this many more bytes fit. Ends none if that would not be enough. */
+    private synchronized boolean endSlowRequests(long bytes) {
         long now = System.nanoTime();
         List<Share> slow = waiting.stream()
                 .filter(share -> share.waitedNanos + (now - share.waitingSinceNanos) >= SLOW_NANOS)
                 .sorted(Comparator.comparingLong(share -> -share.heldBytes))
                 .toList();
-        if (usedBytes - slow.stream().mapToLong(share -> share.heldBytes).sum() + bytes > capacityBytes) {
+        // Caches have been asked already, so unless its own limit is the obstacle it cannot expect more than it has.
+        long lacking = pool.usedBytes() + bytes - pool.allowanceBytes();
+        lacking = lacking > 0 ? lacking : bytes;
+        if (slow.stream().mapToLong(share -> share.heldBytes).sum() < lacking) {
             return false;
         }
-        for (int i = 0; usedBytes + bytes > capacityBytes; i++) {
+        for (int i = 0; lacking > 0; i++) {
             Share share = slow.get(i);
+            lacking -= share.heldBytes;
             waiting.remove(share);
             share.close();
-            share.client.stopReceiving();
+            share.giveUpClient.run();
         }
         return true;
     }
 
-    /** What one request holds. For one thread at a time. */
+    /** What one request holds. For one thread, except that while it waits it belongs to the lock of the budget. */
     public final class Share implements AutoCloseable {
         private long heldBytes;
         private long waitedNanos;
         private long waitingSinceNanos;
-        private Client client;
+        private Runnable giveUpClient;
 
         private Share() {}
 
         /** Fails with OVERLOADED if it is worth trying again later, and with TOO_LARGE if it is not. */
         public void grow(long bytes) {
-            synchronized (Budget.this) {
-                if (heldBytes + bytes > capacityBytes) {
-                    throw ErrorCode.TOO_LARGE.error(
-                            "the request needs more than the ",
-                            capacityBytes >> 20,
-                            " MB that this node's heap allows for requests; split it");
+            if (heldBytes + bytes > capacityBytes) {
+                throw ErrorCode.TOO_LARGE.error(
+                        "the request needs more than the ",
+                        capacityBytes >> 20,
+                        " MB that cutline.memory allows for requests; split it");
+            }
+            if (!pool.tryCharge(bytes) && !(endSlowRequests(bytes) && pool.tryCharge(bytes))) {
+                throw ErrorCode.OVERLOADED.error(
+                        "requests in flight fill the ",
+                        pool.usedBytes() >> 20,
+                        " MB that cutline.memory now allows for them; try again shortly");
+            }
+            heldBytes += bytes;
+        }
+
+        /** As {@link Client#send}. If another request takes this one's memory while it waits, the connection is dropped. */
+        public void send(Client to, Object message) {
+            boolean waits = to.isSending() && startWaiting(to::drop);
+            try {
+                to.send(message);
+            } finally {
+                if (waits) {
+                    stopWaiting();
                 }
-                if (!makeRoom(bytes)) {
-                    throw ErrorCode.OVERLOADED.error(
-                            "requests in flight fill the ",
-                            capacityBytes >> 20,
-                            " MB that this node's heap allows for them; try again shortly");
-                }
-                usedBytes += bytes;
-                heldBytes += bytes;
             }
         }
 
@@ -92,7 +110,7 @@ public final class Budget {
          * memory meanwhile, and nothing more can then be read from the client.
          */
         public Object receive(Client from, Duration patience) {
-            if (!startWaiting(from)) {
+            if (!startWaiting(from::stopReceiving)) {
                 return from.receive(patience);
             }
             Object message;
@@ -109,9 +127,9 @@ public final class Budget {
         }
 
         /** False if it holds nothing that could be taken. */
-        private boolean startWaiting(Client from) {
+        private boolean startWaiting(Runnable giveUp) {
             synchronized (Budget.this) {
-                client = from;
+                giveUpClient = giveUp;
                 waitingSinceNanos = System.nanoTime();
                 return heldBytes > 0 && waiting.add(this);
             }
@@ -129,17 +147,15 @@ public final class Budget {
             return ErrorCode.OVERLOADED.error(
                     "the request arrived slowly, and others needed its share of the ",
                     capacityBytes >> 20,
-                    " MB that this node's heap allows for requests; send it again, faster or in smaller parts");
+                    " MB that cutline.memory allows for requests; send it again, faster or in smaller parts");
         }
 
         /** Gives everything back. The share may then grow again. */
         @Override
         public void close() {
-            synchronized (Budget.this) {
-                usedBytes -= heldBytes;
-                heldBytes = 0;
-                waitedNanos = 0;
-            }
+            pool.release(heldBytes);
+            heldBytes = 0;
+            waitedNanos = 0;
         }
     }
 }

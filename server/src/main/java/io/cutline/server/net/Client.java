@@ -111,6 +111,16 @@ public final class Client {
         inbox.add(END);
     }
 
+    /** Whether {@link #send} would have to wait. */
+    boolean isSending() {
+        return !lastWrite.isDone();
+    }
+
+    /** From any thread: closes the connection, which fails a {@link #send} that is waiting. */
+    void drop() {
+        channel.close();
+    }
+
     /** From any thread: ends the connection once it has answered what it has been sent. */
     void leaveWhenIdle() {
         inbox.add(LEAVE);

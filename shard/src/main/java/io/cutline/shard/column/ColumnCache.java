@@ -2,6 +2,9 @@ package io.cutline.shard.column;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -11,14 +14,16 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Keeps a node's column arrays, postings and dictionaries within one budget. Its time is counted in ticks of about a second. */
+/** Keeps a node's column arrays, postings and dictionaries within what the memory pool allows. Its time is counted in ticks of about a second. */
 public final class ColumnCache {
     private static final int TICKS_BETWEEN_SWEEPS = 60;
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
+    private final ChildPool heap;
     private final OffHeapCache offHeapCache;
     private final long budgetBytes;
     private final long dictionaryBudgetBytes;
@@ -30,14 +35,18 @@ public final class ColumnCache {
     private final ReentrantLock trimming = new ReentrantLock();
     private final AtomicLong tick = new AtomicLong();
 
+    /** Dictionaries grow a word at a time, and the pool is told in {@link #trimFrom}, under {@link #trimming}. */
+    private long recordedDictionaryBytes;
+
     private record FieldName(UUID index, Column column) {}
 
-    /** @param budgetBytes of the heap. A quarter more than that again may be taken outside it */
-    public ColumnCache(long budgetBytes) {
-        this.offHeapCache = new OffHeapCache(budgetBytes / 4 * 5);
-        this.budgetBytes = budgetBytes;
-        this.dictionaryBudgetBytes = budgetBytes / 3 * 2;
+    public ColumnCache(MemoryPool pool) {
+        this.heap = pool.child(MemoryUse.COLUMNS);
+        this.offHeapCache = new OffHeapCache(pool.child(MemoryUse.OFF_HEAP_COLUMNS));
+        this.budgetBytes = heap.limitBytes();
+        this.dictionaryBudgetBytes = budgetBytes / 5 * 3;
         this.dictionaryRoomBytes = new AtomicLong(dictionaryBudgetBytes);
+        heap.addRevoker(this::revoke);
     }
 
     /** Asks for a column. From now on new segments of the index build it before they are served. */
@@ -67,6 +76,7 @@ public final class ColumnCache {
                 .toList();
     }
 
+    /** The most that it may ever take of the heap. */
     public long budgetBytes() {
         return budgetBytes;
     }
@@ -82,11 +92,12 @@ public final class ColumnCache {
 
     /** Projections take only what is free, and at most two thirds of the budget. Columns then go to the off-heap cache in their favour. */
     public long roomForProjections() {
-        return Math.min(budgetBytes - bytes(), budgetBytes / 3 * 2 - projectionBytes.get());
+        return Math.min(heap.allowanceBytes() - bytes(), budgetBytes / 3 * 2 - projectionBytes.get());
     }
 
     public void chargeProjections(long moreBytes) {
         projectionBytes.addAndGet(moreBytes);
+        heap.record(moreBytes);
         trim();
     }
 
@@ -103,6 +114,7 @@ public final class ColumnCache {
 
     void recharge(CachedColumn column, long oldBytes, long newBytes) {
         columnBytes.addAndGet(newBytes - oldBytes);
+        heap.record(newBytes - oldBytes);
         if (newBytes == 0) {
             columns.remove(column);
         } else if (oldBytes == 0) {
@@ -112,30 +124,50 @@ public final class ColumnCache {
 
     /** Makes room ahead of need, so that no scan has to, and a projection can be built. For the background. */
     public void tidy() {
-        trimFrom(budgetBytes - budgetBytes / 6);
+        long allowance = heap.allowanceBytes();
+        trimFrom(allowance - allowance / 6, allowance);
     }
 
     void trim() {
-        trimFrom(budgetBytes);
+        long allowance = heap.allowanceBytes();
+        trimFrom(allowance, allowance);
     }
 
     /** Columns go to the off-heap cache, and are dropped only if that is not enough, since to build one again takes far longer. */
-    private void trimFrom(long mostBytes) {
-        if (bytes() <= mostBytes || !trimming.tryLock()) {
+    private void trimFrom(long mostBytes, long allowance) {
+        if (!trimming.tryLock()) {
             return;
         }
         try {
-            List<CachedColumn> order = leastWantedFirst();
-            for (var next = order.iterator(); bytes() > mostBytes - budgetBytes / 16 && next.hasNext(); ) {
-                next.next().moveOffHeap(offHeapCache);
+            long dictionaryBytes = dictionaryBudgetBytes - dictionaryRoomBytes.get();
+            heap.record(dictionaryBytes - recordedDictionaryBytes);
+            recordedDictionaryBytes = dictionaryBytes;
+            if (bytes() > mostBytes) {
+                shrinkTo(mostBytes - allowance / 16, column -> column.moveOffHeap(offHeapCache));
             }
-            if (bytes() > budgetBytes) {
-                for (var next = order.iterator(); bytes() > budgetBytes - budgetBytes / 16 && next.hasNext(); ) {
-                    next.next().evict();
-                }
+            if (bytes() > allowance) {
+                shrinkTo(allowance - allowance / 16, CachedColumn::evict);
             }
         } finally {
             trimming.unlock();
+        }
+        heap.makeRoom(0);
+    }
+
+    /** Dictionaries stay, and so do the small columns of memtables: every scan needs them, and a query can spill instead. */
+    private void revoke(long bytes) {
+        shrinkTo(bytes() - bytes - budgetBytes / 64, column -> {
+            if (offHeapCache.hasRoomFor(column.bytes())) {
+                column.moveOffHeap(offHeapCache);
+            } else {
+                column.evict();
+            }
+        });
+    }
+
+    private void shrinkTo(long goalBytes, Consumer<CachedColumn> shrink) {
+        for (var next = leastWantedFirst().iterator(); bytes() > goalBytes && next.hasNext(); ) {
+            shrink.accept(next.next());
         }
     }
 

@@ -1,11 +1,11 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.memory.ChildPool;
 import java.lang.ref.Cleaner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Memory outside the heap, under a budget. A copy is freed once the collector finds its buffer unused, so a scan can never lose one
@@ -14,20 +14,19 @@ import java.util.concurrent.atomic.AtomicLong;
 final class OffHeapCache {
     private static final Cleaner CLEANER = Cleaner.create();
 
-    private final long budgetBytes;
-    private final AtomicLong bytes = new AtomicLong();
+    private final ChildPool pool;
 
-    OffHeapCache(long budgetBytes) {
-        this.budgetBytes = budgetBytes;
+    OffHeapCache(ChildPool pool) {
+        this.pool = pool;
     }
 
     /** Includes what waits for the collector. */
     long bytes() {
-        return bytes.get();
+        return pool.usedBytes();
     }
 
     boolean hasRoomFor(long moreBytes) {
-        return bytes() + moreBytes <= budgetBytes;
+        return bytes() + moreBytes <= pool.allowanceBytes();
     }
 
     IntBuffer put(int[] values) {
@@ -40,8 +39,8 @@ final class OffHeapCache {
 
     private ByteBuffer allocate(int size) {
         ByteBuffer buffer = ByteBuffer.allocateDirect(size).order(ByteOrder.nativeOrder());
-        bytes.addAndGet(size);
-        CLEANER.register(buffer, () -> bytes.addAndGet(-size));
+        pool.record(size);
+        CLEANER.register(buffer, () -> pool.release(size));
         return buffer;
     }
 }

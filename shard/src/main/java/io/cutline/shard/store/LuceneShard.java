@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.apache.lucene.index.DirectoryReader;
@@ -43,7 +42,8 @@ final class LuceneShard implements Shard, LiveShard {
     private final Upkeep upkeep;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
-    private final AtomicLong chargedMemtableBytes = new AtomicLong();
+    private final Object charging = new Object();
+    private long chargedMemtableBytes;
     /** Why the shard does no more work: it failed, or was closed. */
     private final AtomicReference<IOException> stopped = new AtomicReference<>();
 
@@ -250,9 +250,12 @@ final class LuceneShard implements Shard, LiveShard {
     }
 
     private long chargeMemtables() {
-        long bytes = stopped.get() != null ? 0 : state.memtableBytes();
-        workshop.memtables().resize(chargedMemtableBytes.getAndSet(bytes), bytes);
-        return bytes;
+        synchronized (charging) {
+            long bytes = stopped.get() != null ? 0 : state.memtableBytes();
+            workshop.memtables().resize(chargedMemtableBytes, bytes);
+            chargedMemtableBytes = bytes;
+            return bytes;
+        }
     }
 
     private void inBackground(Executor executor, IORunnable work, Runnable afterwards) {

@@ -1,6 +1,8 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -38,18 +40,18 @@ public final class LuceneShardStore implements ShardStore {
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
 
-    /** A store with its own threads, and budgets that are shares of the heap. */
+    /** A store with its own threads, and a pool of its own. */
     public LuceneShardStore(LongSupplier nanoTime) {
-        this(
-                Limits.forHeap(Runtime.getRuntime().maxMemory()),
-                nanoTime,
-                new BackgroundThreads(),
-                LuceneShardStore::map);
+        this(MemoryPool.of(NodeSettings.inForce()), nanoTime);
+    }
+
+    public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
+        this(Limits.in(pool), nanoTime, new BackgroundThreads(), LuceneShardStore::map);
     }
 
     LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
         this.workshop = new SharedResources(
-                limits, new ColumnCache(limits.columnBytes()), new MemtableMemory(limits), nanoTime, background);
+                limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
         this.projections = new Projections(workshop.cache(), background::flush, nanoTime);
         this.disk = disk;
         this.background = background;

@@ -1,9 +1,10 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryUse;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** The memory of all a node's memtables, and how urgently each should be flushed. */
+/** The memory of all a node's memtables, and how urgently each should be flushed. They are flushed sooner while the pool is short. */
 final class MemtableMemory {
     enum Pressure {
         NONE,
@@ -12,28 +13,28 @@ final class MemtableMemory {
     }
 
     private final Limits limits;
-    private final AtomicLong bytes = new AtomicLong();
+    private final ChildPool pool;
     private final AtomicInteger shards = new AtomicInteger();
 
     MemtableMemory(Limits limits) {
         this.limits = limits;
+        pool = limits.pool().child(MemoryUse.MEMTABLES);
     }
 
     /** Notes that one shard's memtables changed in size. */
     void resize(long oldBytes, long newBytes) {
-        bytes.addAndGet(newBytes - oldBytes);
+        pool.record(newBytes - oldBytes);
         shards.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
     }
 
     Pressure pressureOn(long shardBytes) {
-        long total = bytes.get();
+        long total = pool.usedBytes();
+        long allowance = pool.allowanceBytes();
         // Flushing the small ones would make many tiny segments and free little.
         long blamed = shardBytes * shards.get() >= total ? total : 0;
-        if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > 2 * limits.allMemtablesBytes()) {
+        if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance) {
             return Pressure.FLUSH_NOW;
         }
-        return shardBytes > limits.oneMemtableBytes() || blamed > limits.allMemtablesBytes()
-                ? Pressure.FLUSH_SOON
-                : Pressure.NONE;
+        return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;
     }
 }

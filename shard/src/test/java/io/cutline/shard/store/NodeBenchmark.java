@@ -10,6 +10,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -72,9 +74,8 @@ final class NodeBenchmark {
     private long storeNanos;
 
     private NodeBenchmark(int keys, Duration memtableAge) {
-        Limits usual = Limits.forHeap(Runtime.getRuntime().maxMemory());
-        Limits limits =
-                new Limits(usual.columnBytes(), usual.allMemtablesBytes(), usual.oneMemtableBytes(), memtableAge);
+        Limits usual = Limits.in(MemoryPool.of(NodeSettings.inForce()));
+        Limits limits = new Limits(usual.pool(), usual.oneMemtableBytes(), memtableAge);
         this.store = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map);
         this.keys = keys;
     }

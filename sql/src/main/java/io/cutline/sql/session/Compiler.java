@@ -1,7 +1,5 @@
 package io.cutline.sql.session;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;
@@ -9,6 +7,8 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.PooledCache;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
 import java.util.EnumSet;
@@ -24,7 +24,11 @@ import java.util.function.Supplier;
 
 /** Gives queries their plans, from the node's cache if it can. Any thread may call it. */
 final class Compiler {
-    private static final int MAX_CACHED_PLANS = 2_000;
+    private static final long MAX_CACHE_BYTES = 64 << 20;
+    /** An estimate of what a plan takes for each token of its statement, and of how many more the least plan is worth. */
+    private static final int PLAN_BYTES_PER_TOKEN = 128;
+
+    private static final int TOKENS_OF_ANY_PLAN = 16;
     private static final int MAX_CACHED_TOKENS = 2_000;
     private static final int MAX_CACHED_KEY_LENGTH = 32_000;
     private static final int MAX_WAITING = 2_000;
@@ -41,14 +45,14 @@ final class Compiler {
 
     private final Catalog catalog;
     private final BaseTables tables;
-    private final Cache<String, Compiled> plans;
+    private final PooledCache<String, Compiled> plans;
     /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
     private final ThreadPoolExecutor planners;
 
-    Compiler(Catalog catalog) {
+    Compiler(Catalog catalog, ChildPool pool) {
         this.tables = BaseTables.NONE;
         this.catalog = catalog;
-        this.plans = CacheBuilder.newBuilder().maximumSize(MAX_CACHED_PLANS).build();
+        this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.planners = new ThreadPoolExecutor(
                 threads,
@@ -130,10 +134,9 @@ final class Compiler {
 
     private Optional<Compiled> cached(String key, Zone zone, ClusterState state) {
         Predicate<Compiled> isCurrent = plan -> plan.indicesIn(state).isPresent();
-        return Optional.ofNullable(plans.getIfPresent(key))
+        return plans.get(key)
                 .filter(isCurrent)
-                .or(() -> Optional.ofNullable(plans.getIfPresent(inZone(key, zone)))
-                        .filter(isCurrent));
+                .or(() -> plans.get(inZone(key, zone)).filter(isCurrent));
     }
 
     /** The key of a plan that depends on its zone. All zones share the others, whose keys never start with a digit. */
@@ -146,7 +149,10 @@ final class Compiler {
         if (!compiled.readsCatalog()
                 && shape.tokens().size() <= MAX_CACHED_TOKENS
                 && key.length() <= MAX_CACHED_KEY_LENGTH) {
-            plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled);
+            int bytes = 2 * key.length()
+                    + PLAN_BYTES_PER_TOKEN
+                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
+            plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled, bytes);
         }
         return compiled;
     }

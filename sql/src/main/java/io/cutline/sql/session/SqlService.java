@@ -8,6 +8,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
@@ -67,7 +68,7 @@ public final class SqlService implements Sessions {
                 engine,
                 scheduler,
                 clock,
-                new Compiler(catalog),
+                new Compiler(catalog, engine.pool().child(MemoryUse.PLANS)),
                 new RecentQueries(scheduler),
                 new Activity(scheduler::nanoTime),
                 Caller.UNRESTRICTED);

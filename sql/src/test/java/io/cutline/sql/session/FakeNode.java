@@ -12,6 +12,8 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
 import io.cutline.cut.CutLease;
@@ -43,7 +45,8 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     /** Gets an element each time that a session begins to wait, for a cut or for rows. */
     final BlockingQueue<String> waits = new LinkedBlockingQueue<>();
 
-    final Memory memory = Memory.ofNode(Long.MAX_VALUE);
+    final MemoryPool pool = MemoryPool.withLimits(Map.of());
+    final Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
     long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
@@ -70,6 +73,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
                 "suppliers",
                 "domain keyword, name text, country keyword, rating double, category keyword, employees integer, verified boolean");
         create("buyers", "buyer_id long, region keyword, tier keyword");
+    }
+
+    @Override
+    public MemoryPool pool() {
+        return pool;
     }
 
     @Override
