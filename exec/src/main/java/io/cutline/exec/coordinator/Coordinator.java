@@ -1,18 +1,17 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.admission.Admission;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
 import io.micrometer.core.instrument.Counter;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 
 /**
  * What the queries that start on one node share.
  *
- * @param threads platform threads, since nothing preempts a virtual one, and a big query computes and reads files for long
  * @param accounts gives each query its memory budget
  */
 record Coordinator(
@@ -22,7 +21,7 @@ record Coordinator(
         Worker worker,
         SampleCache samples,
         Admission admission,
-        ExecutorService threads,
+        CpuScheduler cpu,
         Supplier<Memory> accounts,
         SpillFolder spillFolder,
         Counter restarts,

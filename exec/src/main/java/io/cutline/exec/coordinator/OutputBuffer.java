@@ -2,6 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import java.util.ArrayDeque;
@@ -51,18 +52,37 @@ final class OutputBuffer {
     }
 
     private void put(Charged batch, Runnable beforeWaiting) {
-        change(() -> {
+        if (!offer(batch, false)) {
+            beforeWaiting.run();
+            CpuScheduler.waiting(() -> offer(batch, true));
+        }
+    }
+
+    private boolean offer(Charged batch, boolean wait) {
+        lock.lock();
+        try {
             while (failure == null && (batches.size() == MOST_BATCHES || memory.used() > MOST_BYTES)) {
-                beforeWaiting.run();
+                if (!wait) {
+                    return false;
+                }
                 changed.awaitUninterruptibly();
             }
             throwIfFailed();
             memory.add(batch.bytes());
             batches.add(batch);
-        });
+            changed.signalAll();
+            return true;
+        } finally {
+            lock.unlock();
+        }
     }
 
+    /** A reader that is itself a task gives up its core meanwhile. */
     Optional<Batch> take() {
+        return CpuScheduler.waiting(this::takeNext);
+    }
+
+    private Optional<Batch> takeNext() {
         lock.lock();
         try {
             memory.add(-takenBytes);

@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.CpuScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -20,8 +21,9 @@ final class QueryControl {
         return reason != null;
     }
 
-    /** Throws if cancelled. */
+    /** Lets other work have a turn, and throws if cancelled. */
     void checkpoint() {
+        CpuScheduler.checkpoint();
         if (reason != null) {
             throw reason;
         }
@@ -39,7 +41,7 @@ final class QueryControl {
     <T> T await(CompletableFuture<T> future) {
         checkpoint();
         try {
-            return watch(future).join();
+            return CpuScheduler.await(watch(future));
         } catch (CompletionException e) {
             throw CutlineException.of(e);
         }

@@ -2,6 +2,8 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -28,7 +30,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /** A node's join engine: the coordinator of its own queries, and a worker for every node's. */
@@ -55,8 +56,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
         Supplier<Memory> accounts = () -> memory.forQuery(settings.spill().aboveBytes(), settings.queryMemoryBytes());
         SpillFolder spillFolder = new SpillFolder(host.spillFolder());
-        Worker worker = new Worker(
-                host.shards(), host.store(), host.scheduler(), accounts, settings.cores(), settings.pageBytes());
+        CpuScheduler cpu = new CpuScheduler(settings.cores());
+        Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
         worker.serve(host.transport());
         Admission admission = new Admission(
                 settings.maxRunning(),
@@ -72,8 +73,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 admission,
-                Executors.newCachedThreadPool(
-                        Thread.ofPlatform().name("query-", 0).daemon().factory()),
+                cpu,
                 accounts,
                 spillFolder,
                 meters.counter("cutline.query.restarts"),
@@ -82,7 +82,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Relay relay = new Relay(
                 coordinator.exchanges(),
                 request -> worker.start(request, true),
-                coordinator.threads(),
+                cpu.executor(Priority.NORMAL),
                 accounts,
                 settings.pageBytes());
         relay.serve();
@@ -92,6 +92,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 .register(meters);
         Gauge.builder("cutline.queries.running", admission::running).register(meters);
         Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
+        Gauge.builder("cutline.tasks.runnable", cpu::runnable).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
         Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
                 .register(meters);
@@ -125,6 +126,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
         return pool;
     }
 
+    /** The node's one scheduler of query work, for upkeep too. */
+    public CpuScheduler cpu() {
+        return coordinator.cpu();
+    }
+
     /** Scans one index at the query's cut, in place of the query's plan. */
     public Execution scan(Query query, String index, ScanSpec spec) {
         Pipeline pipeline =
@@ -149,7 +155,6 @@ public final class QueryEngine implements Engine, AutoCloseable {
 
     @Override
     public void close() {
-        coordinator.threads().shutdown();
         coordinator.worker().close();
     }
 }

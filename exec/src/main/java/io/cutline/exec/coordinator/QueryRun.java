@@ -2,6 +2,8 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
@@ -19,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * One query. It runs on a thread of its own, so that operators can push rows to a caller that pulls them.
+ * One query. It runs on a virtual thread of its own, so that operators can push rows to a caller that pulls them.
  *
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  */
@@ -29,6 +31,7 @@ final class QueryRun implements Execution {
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
     private final QueryControl control = new QueryControl();
+    private final Task task = new Task(CpuScheduler.inheritedPriority());
     private final OutputBuffer output;
     private volatile Attempt attempt;
     private boolean started;
@@ -56,7 +59,8 @@ final class QueryRun implements Execution {
 
     private void queue() {
         try {
-            control.watch(place.queue()).whenCompleteAsync((_, _) -> run(), coordinator.threads());
+            control.watch(place.queue())
+                    .whenComplete((_, _) -> coordinator.cpu().start(task, this::run));
         } catch (CutlineException e) {
             output.fail(e);
         }

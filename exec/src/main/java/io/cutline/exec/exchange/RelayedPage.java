@@ -2,6 +2,7 @@ package io.cutline.exec.exchange;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
@@ -90,6 +91,7 @@ final class RelayedPage {
     }
 
     private void checkpoint() {
+        CpuScheduler.checkpoint();
         if (reply.isDone()) {
             throw ErrorCode.CANCELLED.error("the scan was abandoned");
         }

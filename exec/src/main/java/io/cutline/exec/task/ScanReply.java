@@ -1,5 +1,6 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.data.Batch;
 import io.cutline.core.wire.Tag;
 import io.cutline.plan.physical.ShardCursor;
@@ -33,8 +34,15 @@ public sealed interface ScanReply {
 
     record Rows(List<Batch> batches) {}
 
-    /** @param cpuNanos the part of {@code busyNanos} that the request's first thread spent on a core */
-    record Work(long docsVisited, long busyNanos, long cpuNanos) {}
+    /**
+     * @param cpuNanos the part of {@code busyNanos} for which the request's first thread had a core
+     * @param queue the worker's, as it replied
+     */
+    record Work(long docsVisited, long busyNanos, long cpuNanos, QueueDelay queue) {
+        public Work(long docsVisited, long busyNanos, long cpuNanos) {
+            this(docsVisited, busyNanos, cpuNanos, QueueDelay.NONE);
+        }
+    }
 
     record Refusal(int shard, Reason reason) {}
 

@@ -2,6 +2,9 @@ package io.cutline.exec.task;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
@@ -16,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -30,11 +32,11 @@ final class ScanTask {
 
     private final ScanRequest request;
     private final OpenFragment fragment;
-    private final Cores cores;
+    private final CpuScheduler cpu;
+    private final Task task = CpuScheduler.currentTask().orElseThrow();
     private final long pageBytes;
     private final Memory memory;
     private final BooleanSupplier abandoned;
-    private final long startNanos;
     private final boolean heavy;
 
     private final Deque<ShardBatch> waiting = new ArrayDeque<>();
@@ -47,14 +49,13 @@ final class ScanTask {
     private boolean overflowed;
     private volatile Throwable failure;
 
-    ScanTask(ScanRequest request, OpenFragment fragment, Cores cores, long pageBytes, BooleanSupplier abandoned) {
+    ScanTask(ScanRequest request, OpenFragment fragment, CpuScheduler cpu, long pageBytes, BooleanSupplier abandoned) {
         this.request = request;
         this.fragment = fragment;
-        this.cores = cores;
+        this.cpu = cpu;
         this.pageBytes = pageBytes;
         this.abandoned = abandoned;
         memory = fragment.memory().part();
-        startNanos = System.nanoTime();
         heavy = request.ordered() || fragment.hasManyKeys();
     }
 
@@ -65,13 +66,14 @@ final class ScanTask {
     ScanReply.Page run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
         try (memory) {
             waiting.addAll(slices(readers.opened()));
+            workingSinceNanos = System.nanoTime();
             if (heavy) {
-                workingSinceNanos = System.nanoTime();
+                task.lowerTo(Priority.HEAVY);
                 callHelpers();
             }
             work(false);
             // The readers must outlive every thread, so this waits after a failure too.
-            helpers.forEach(CompletableFuture::join);
+            helpers.forEach(CpuScheduler::await);
             if (failure != null) {
                 throw CutlineException.of(failure);
             }
@@ -82,7 +84,8 @@ final class ScanTask {
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
                     : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
-            return new ScanReply.Page(packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited));
+            return new ScanReply.Page(
+                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay()));
         }
     }
 
@@ -90,12 +93,12 @@ final class ScanTask {
         if (heavy && fragment.goesRowByRow()) {
             // The shares of a join arrive together. In one order they would all wait for whichever builds a column
             // first.
-            List<ShardBatch> slices = ShardBatch.of(shards, SMALL_SLICES_PER_CORE * cores.count());
+            List<ShardBatch> slices = ShardBatch.of(shards, SMALL_SLICES_PER_CORE * cpu.cores());
             Collections.shuffle(slices, new SplittableRandom(request.scan().hashCode()));
             return slices;
         }
         if (heavy || fragment.aggregatesMany()) {
-            return ShardBatch.of(shards, cores.count());
+            return ShardBatch.of(shards, cpu.cores());
         }
         if (!fragment.fragment().keys().isEmpty()) {
             return ShardBatch.of(shards, 1, fragment.mostDocumentsByKey());
@@ -106,17 +109,11 @@ final class ScanTask {
     }
 
     private void work(boolean helper) {
-        try (Cores.Turn turn = cores.new Turn(helper || heavy)) {
-            if (!helper && !heavy) {
-                workingSinceNanos = System.nanoTime();
-            }
+        try {
             for (ShardBatch slice = take(); slice != null; slice = take()) {
                 Context context = new Context(
-                        memory.part(),
-                        () -> checkpoint(turn),
-                        fragment.fragment().tables()::get,
-                        Optional.empty());
-                checkpoint(turn);
+                        memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
+                checkpoint();
                 ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
                 add(outcome, context.memory().used());
                 if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
@@ -128,24 +125,21 @@ final class ScanTask {
         }
     }
 
-    private void checkpoint(Cores.Turn turn) {
-        turn.renew();
-        boolean late = System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
-        if (late || failure != null || abandoned.getAsBoolean()) {
+    private void checkpoint() {
+        CpuScheduler.checkpoint();
+        if (failure != null || abandoned.getAsBoolean()) {
             throw ErrorCode.CANCELLED.error("the scan was abandoned");
         }
     }
 
     private synchronized void callHelpers() {
-        for (int i = Math.min(waiting.size(), cores.free()); i > 1; i--) {
+        for (int i = Math.min(waiting.size() - 1, cpu.idleCores()); i > 0; i--) {
             CompletableFuture<Void> done = new CompletableFuture<>();
-            boolean started = cores.tryRun(() -> {
+            helpers.add(done);
+            cpu.start(task, () -> {
                 work(true);
                 done.complete(null);
             });
-            if (started) {
-                helpers.add(done);
-            }
         }
     }
 

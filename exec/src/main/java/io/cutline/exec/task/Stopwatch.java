@@ -1,18 +1,21 @@
 package io.cutline.exec.task;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.QueueDelay;
 
-/** Times one platform thread, by the clock and on a core. */
-record Stopwatch(long startNanos, long startCpuNanos) {
-    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
-    static Stopwatch start() {
-        return new Stopwatch(System.nanoTime(), THREADS.getCurrentThreadCpuTime());
+/** Times one request: by the clock from when it arrived, and by how long its first thread has a core. */
+record Stopwatch(long arrivedNanos, long startHeldNanos) {
+    /** On the request's first thread. */
+    static Stopwatch since(long arrivedNanos) {
+        return new Stopwatch(arrivedNanos, CpuScheduler.heldNanos());
     }
 
-    ScanReply.Work work(long docsVisited) {
-        return new ScanReply.Work(
-                docsVisited, System.nanoTime() - startNanos, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+    long elapsedNanos() {
+        return System.nanoTime() - arrivedNanos;
+    }
+
+    ScanReply.Work work(long docsVisited, QueueDelay queue) {
+        long heldNanos = CpuScheduler.heldNanos() - startHeldNanos;
+        return new ScanReply.Work(docsVisited, elapsedNanos(), heldNanos, queue);
     }
 }

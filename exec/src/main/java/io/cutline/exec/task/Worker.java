@@ -3,6 +3,9 @@ package io.cutline.exec.task;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.Task;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
@@ -13,6 +16,7 @@ import io.cutline.shard.ShardStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -27,7 +31,7 @@ public final class Worker implements AutoCloseable {
     private final SharedReaders sharedReaders;
     private final ShardStore store;
     private final FragmentCache<HeldFragment> fragments;
-    private final Cores cores;
+    private final CpuScheduler cpu;
     private final long pageBytes;
     private final AtomicInteger running = new AtomicInteger();
 
@@ -37,11 +41,11 @@ public final class Worker implements AutoCloseable {
             ShardStore store,
             Scheduler scheduler,
             Supplier<Memory> accounts,
-            int cores,
+            CpuScheduler cpu,
             long pageBytes) {
         this.sharedReaders = new SharedReaders(shards);
         this.store = store;
-        this.cores = new Cores(cores);
+        this.cpu = cpu;
         this.pageBytes = pageBytes;
         fragments = new FragmentCache<>(
                 request -> new HeldFragment(request.fragment().orElseThrow(), accounts.get(), store),
@@ -78,27 +82,37 @@ public final class Worker implements AutoCloseable {
         return fragments.size();
     }
 
-    /** Answers on the caller's thread, for a query of this node. */
+    /** Answers on the caller's thread, which is that of a query of this node. */
     public void answerHere(ScanRequest request, CompletableFuture<ScanReply> reply, BooleanSupplier cancelled) {
-        answer(request, true, reply, () -> reply.isDone() || cancelled.getAsBoolean());
+        answer(request, System.nanoTime(), true, reply, () -> reply.isDone() || cancelled.getAsBoolean());
     }
 
-    /** Answers on one of the worker's threads. A page that stays on this node is not encoded. */
+    /** Answers in a task of its own. A page that stays on this node is not encoded. */
     public CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
-        if (!cores.tryRun(() -> answer(request, staysHere, reply, reply::isDone))) {
-            reply.completeExceptionally(ErrorCode.OVERLOADED.error("every scan thread is busy"));
-        }
+        long arrivedNanos = System.nanoTime();
+        boolean heavy =
+                request.ordered() || request.fragment().filter(Packed::isLarge).isPresent();
+        cpu.start(
+                new Task(heavy ? Priority.HEAVY : Priority.NORMAL),
+                () -> answer(request, arrivedNanos, staysHere, reply, reply::isDone));
         return reply;
     }
 
     private void answer(
-            ScanRequest request, boolean staysHere, CompletableFuture<ScanReply> reply, BooleanSupplier abandoned) {
+            ScanRequest request,
+            long arrivedNanos,
+            boolean staysHere,
+            CompletableFuture<ScanReply> reply,
+            BooleanSupplier abandoned) {
+        Stopwatch stopwatch = Stopwatch.since(arrivedNanos);
+        long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis());
+        BooleanSupplier unwanted = () -> abandoned.getAsBoolean() || stopwatch.elapsedNanos() > timeoutNanos;
         running.incrementAndGet();
         try {
             reply.complete(fragments
                     .enter(request)
-                    .<ScanReply>map(entry -> page(request, staysHere, entry, abandoned))
+                    .<ScanReply>map(entry -> page(request, stopwatch, staysHere, entry, unwanted))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -113,15 +127,18 @@ public final class Worker implements AutoCloseable {
 
     private ScanReply.Page page(
             ScanRequest request,
+            Stopwatch stopwatch,
             boolean staysHere,
             FragmentCache<HeldFragment>.Entry entry,
             BooleanSupplier abandoned) {
-        Stopwatch stopwatch = Stopwatch.start();
         boolean moreToCome = false;
         try {
+            if (abandoned.getAsBoolean()) {
+                throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
+            }
             OpenFragment fragment = entry.held().open();
             try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                ScanReply.Page page = new ScanTask(request, fragment, cores, pageBytes / request.pageShare(), abandoned)
+                ScanReply.Page page = new ScanTask(request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
                         .run(readers, stopwatch, staysHere);
                 moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
                 return page;
@@ -133,7 +150,6 @@ public final class Worker implements AutoCloseable {
 
     @Override
     public void close() {
-        cores.close();
         sharedReaders.dropAll();
     }
 }

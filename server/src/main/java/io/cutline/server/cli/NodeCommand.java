@@ -1,5 +1,7 @@
 package io.cutline.server.cli;
 
+import io.cutline.core.settings.NodeSetting;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.settings.NodeSettings;
@@ -95,6 +97,7 @@ final class NodeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         NodeSettings.inForce().rejectUnknown();
+        CpuScheduler.reserveCarriers(NodeSetting.CORES.count());
         InetAddress address = InetAddress.getByName(bind.or(() -> advertise).orElse("127.0.0.1"));
         Optional<Credentials> credentials = credentials(address);
         String host = advertise.isPresent() ? advertise.get() : ownHost(address);

@@ -1,0 +1,194 @@
+package io.cutline.core.cpu;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Supplier;
+
+/**
+ * Runs a node's query work, a slice at a time, on about as many threads at once as it has cores. Thread-safe.
+ *
+ * <p>The work must call {@link #checkpoint} every millisecond or so, and do its waiting in {@link #await} or {@link #waiting}. It
+ * must do neither while it holds a lock that other such work takes, since those who wait for a lock keep their cores. The static
+ * methods are harmless on any other thread, so code need not know where it runs.
+ */
+public final class CpuScheduler {
+    private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
+    private static final ScopedValue<Runner> CURRENT = ScopedValue.newInstance();
+    private static final ThreadFactory THREADS = Thread.ofVirtual().name("task").factory();
+
+    private final int cores;
+    private final RunQueue<Runner> queue;
+
+    public CpuScheduler(int cores) {
+        this.cores = cores;
+        queue = new RunQueue<>(cores, System.nanoTime());
+    }
+
+    /**
+     * Nothing preempts a virtual thread, and clients' connections are virtual threads too. So the JVM is given more carriers
+     * than tasks can fill. This works only before its first virtual thread.
+     */
+    public static void reserveCarriers(int cores) {
+        if (System.getProperty(CARRIERS) == null) {
+            System.setProperty(CARRIERS, String.valueOf(RunQueue.mostRunning(cores) + Math.max(2, cores / 2)));
+        }
+    }
+
+    /** Runs this as one more thread of the task. Until its first slice it is only an entry in a queue. */
+    public void start(Task task, Runnable work) {
+        Runner runner = new Runner(task, work);
+        change(runner, false, true);
+    }
+
+    /** Runs each command as a task of its own. */
+    public Executor executor(Priority priority) {
+        return work -> start(new Task(priority), work);
+    }
+
+    /** Lets others run, if the caller's slice is over. It costs a reading of the clock. */
+    public static void checkpoint() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().checkpoint();
+        }
+    }
+
+    /** Joins the future, without a core. */
+    public static <T> T await(CompletableFuture<T> future) {
+        return future.isDone() ? future.join() : waiting(future::join);
+    }
+
+    /** Runs something that blocks and hardly computes, without a core. */
+    public static <T> T waiting(Supplier<T> wait) {
+        return CURRENT.isBound() && CURRENT.get().hasCore ? CURRENT.get().without(wait) : wait.get();
+    }
+
+    /** The task that the caller is a thread of. */
+    public static Optional<Task> currentTask() {
+        return CURRENT.isBound() ? Optional.of(CURRENT.get().task) : Optional.empty();
+    }
+
+    /** The priority for work that the caller starts: what upkeep asks for is upkeep too. */
+    public static Priority inheritedPriority() {
+        boolean background = CURRENT.isBound() && CURRENT.get().task.priority() == Priority.BACKGROUND;
+        return background ? Priority.BACKGROUND : Priority.NORMAL;
+    }
+
+    /** For how long the calling thread, which must be a task's, has had a core in all. */
+    public static long heldNanos() {
+        Runner runner = CURRENT.get();
+        assert runner.hasCore;
+        return runner.heldNanos + System.nanoTime() - runner.sliceBeganNanos;
+    }
+
+    public int cores() {
+        return cores;
+    }
+
+    public synchronized int idleCores() {
+        return queue.idleCores();
+    }
+
+    /** How many threads wait for a core. */
+    public synchronized int runnable() {
+        return queue.waiting();
+    }
+
+    public synchronized QueueDelay delay() {
+        return queue.delay(System.nanoTime());
+    }
+
+    /** Says whether the runner was given a core at once. Others who get one are woken. */
+    private boolean change(Runner runner, boolean release, boolean claim) {
+        List<Runner> granted = new ArrayList<>(2);
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            if (release) {
+                queue.release(runner.claim, nowNanos);
+            }
+            if (claim) {
+                runner.claim = queue.add(runner, runner.task, nowNanos);
+            }
+            for (var next = queue.next(nowNanos); next.isPresent(); next = queue.next(nowNanos)) {
+                granted.add(next.get().thread());
+            }
+        }
+        granted.forEach(Runner::wake);
+        return granted.contains(runner);
+    }
+
+    /** One thread of a task. */
+    private final class Runner {
+        private final Task task;
+        private final Runnable work;
+        private final Semaphore core = new Semaphore(0);
+        private volatile Thread thread;
+        private RunQueue.Claim<Runner> claim;
+        private boolean hasCore;
+        private long sliceBeganNanos;
+        private long heldNanos;
+
+        Runner(Task task, Runnable work) {
+            this.task = task;
+            this.work = work;
+        }
+
+        void wake() {
+            core.release();
+            if (thread == null) {
+                thread =
+                        THREADS.newThread(() -> ScopedValue.where(CURRENT, this).run(this::run));
+                thread.start();
+            }
+        }
+
+        private void run() {
+            beginSlice();
+            try {
+                work.run();
+            } finally {
+                endSlice();
+                change(this, true, false);
+            }
+        }
+
+        void checkpoint() {
+            if (hasCore && System.nanoTime() - sliceBeganNanos >= RunQueue.SLICE_NANOS) {
+                endSlice();
+                if (change(this, true, true)) {
+                    // Where carriers are few, as in a test, other virtual threads need one now and then.
+                    Thread.yield();
+                }
+                beginSlice();
+            }
+        }
+
+        <T> T without(Supplier<T> wait) {
+            endSlice();
+            change(this, true, false);
+            try {
+                return wait.get();
+            } finally {
+                change(this, false, true);
+                beginSlice();
+            }
+        }
+
+        private void beginSlice() {
+            assert Thread.currentThread().equals(thread) && !hasCore;
+            core.acquireUninterruptibly();
+            hasCore = true;
+            sliceBeganNanos = System.nanoTime();
+        }
+
+        private void endSlice() {
+            assert Thread.currentThread().equals(thread) && hasCore;
+            hasCore = false;
+            heldNanos += System.nanoTime() - sliceBeganNanos;
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package io.cutline.core.cpu;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Work whose CPU time is added up, over however many threads it has. Thread-safe. */
+public final class Task {
+    private final AtomicLong usedNanos = new AtomicLong();
+    private volatile Priority priority;
+
+    public Task(Priority priority) {
+        this.priority = priority;
+    }
+
+    public Priority priority() {
+        return priority;
+    }
+
+    /** Does nothing if it is that low already. Its running threads notice at the end of their slices. */
+    public synchronized void lowerTo(Priority other) {
+        if (other.compareTo(priority) > 0) {
+            priority = other;
+        }
+    }
+
+    long usedNanos() {
+        return usedNanos.get();
+    }
+
+    void charge(long nanos) {
+        usedNanos.addAndGet(nanos);
+    }
+}

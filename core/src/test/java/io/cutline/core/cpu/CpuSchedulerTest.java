@@ -1,0 +1,70 @@
+package io.cutline.core.cpu;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CpuSchedulerTest {
+    private final CpuScheduler cpu = new CpuScheduler(1);
+
+    private CompletableFuture<Void> start(Priority priority, Runnable work) {
+        return CompletableFuture.runAsync(work, cpu.executor(priority));
+    }
+
+    @Test
+    void tasksThatWaitHoldNoCoreAndNoPlatformThread() throws InterruptedException {
+        CompletableFuture<Void> reader = new CompletableFuture<>();
+        CountDownLatch begun = new CountDownLatch(900);
+        List<CompletableFuture<Void>> idle = Stream.generate(() -> start(Priority.HEAVY, () -> {
+                    assertThat(Thread.currentThread().isVirtual()).isTrue();
+                    begun.countDown();
+                    CpuScheduler.await(reader);
+                }))
+                .limit(900)
+                .toList();
+        begun.await();
+        start(Priority.BACKGROUND, () -> assertThat(cpu.runnable()).isZero()).join();
+        reader.complete(null);
+        idle.forEach(CompletableFuture::join);
+    }
+
+    @Test
+    void endlessTasksShareTheCoreAndLetEveryOtherPriorityFinish() {
+        AtomicBoolean stop = new AtomicBoolean();
+        AtomicInteger computing = new AtomicInteger();
+        List<CompletableFuture<Void>> endless = Stream.generate(() -> start(Priority.HEAVY, () -> {
+                    while (!stop.get()) {
+                        assertThat(computing.incrementAndGet()).isEqualTo(1);
+                        computing.decrementAndGet();
+                        CpuScheduler.checkpoint();
+                    }
+                }))
+                .limit(8)
+                .toList();
+        try {
+            Stream.of(Priority.values())
+                    .forEach(priority -> start(priority, () -> {}).join());
+        } finally {
+            stop.set(true);
+        }
+        endless.forEach(CompletableFuture::join);
+    }
+
+    @Test
+    void aTaskThatFailsGivesItsCoreBack() {
+        CompletableFuture<Void> failed = CompletableFuture.failedFuture(new IllegalStateException());
+        assertThat(start(Priority.HEAVY, () -> CpuScheduler.waiting(failed::join))
+                        .handle((_, error) -> error)
+                        .join())
+                .hasCauseInstanceOf(IllegalStateException.class);
+        start(Priority.HEAVY, () -> {}).join();
+    }
+}
