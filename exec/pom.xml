@@ -21,6 +21,10 @@
       <artifactId>cutline-cut</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.cutline</groupId>
       <artifactId>cutline-simulation</artifactId>
       <scope>test</scope>

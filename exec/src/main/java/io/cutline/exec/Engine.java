@@ -6,6 +6,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Tag;
 import io.cutline.cut.Cut;
+import io.cutline.exec.admission.Admission;
 import io.cutline.plan.logical.Plan;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public interface Engine {
         @Tag(2)
         FILTER
     }
+
+    /** The door at which a client's statement waits, before it is planned or takes a cut. */
+    Admission admission();
 
     /** Returns at once. The work begins with the first {@link Execution#next}. */
     Execution start(Query query);

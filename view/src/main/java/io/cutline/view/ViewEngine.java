@@ -5,6 +5,7 @@ import io.cutline.core.memory.MemoryPool;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.admission.Admission;
 import io.cutline.exec.coordinator.QueryEngine;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -53,6 +54,11 @@ public final class ViewEngine implements Engine, AutoCloseable {
     @Override
     public List<String> explain(Query query) {
         return plain.explain(query);
+    }
+
+    @Override
+    public Admission admission() {
+        return plain.admission();
     }
 
     @Override

@@ -156,6 +156,7 @@ public final class CpuScheduler {
             }
         }
 
+        @SuppressWarnings("ThreadPriorityCheck")
         void checkpoint() {
             if (hasCore && System.nanoTime() - sliceBeganNanos >= RunQueue.SLICE_NANOS) {
                 endSlice();

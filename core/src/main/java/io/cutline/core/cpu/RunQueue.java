@@ -161,11 +161,11 @@ public final class RunQueue<T> {
         return count;
     }
 
-    /** For heavy work it is the highest level that counts, since a lower one waits long by design. */
+    /** A heavy level's wait counts in proportion to its share, since a lower one waits longer by design. */
     public QueueDelay delay(long nowNanos) {
         long heavyNanos = 0;
-        for (int level = FIRST_HEAVY; level < BACKGROUND && heavyNanos == 0; level++) {
-            heavyNanos = longestWait(level, nowNanos);
+        for (int level = FIRST_HEAVY; level < BACKGROUND; level++) {
+            heavyNanos = Math.max(heavyNanos, longestWait(level, nowNanos) >> (level - FIRST_HEAVY));
         }
         return new QueueDelay(longestWait(LIGHT, nowNanos), heavyNanos);
     }

@@ -24,11 +24,6 @@ public enum NodeSetting {
             "Past this, a query's joins, groups and sorts go on in `spill/` under the data folder."),
     QUERY_SPILL(Kind.BYTES, "32gb", "What one query may have on a node's disk."),
     SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),
-    MAX_RUNNING_QUERIES(
-            Kind.count(1),
-            new Default("8 a core, at least 64", settings -> Math.max(64, 8 * settings.get(CORES))),
-            "How many queries a node coordinates at once."),
-    MAX_QUEUED_QUERIES(Kind.count(0), "2048", "How many more may wait."),
     TASK_ROWS(Kind.count(1), "250000", "A build side of twice as many rows may be divided among nodes."),
     TREE_ABOVE(Kind.count(1), "48", "A scan of more groups than this, on more nodes than this, goes through relays."),
     FAN_OUT(Kind.count(2), "24", "No node in a tree of relays divides its work into more parts than this."),

@@ -1,58 +1,242 @@
 package io.cutline.exec.admission;
 
-import io.cutline.core.memory.Memory;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.exec.admission.Ticket.State;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * A node's queues. Every query starts as an ordinary one. Those that turn out to be big have a few places and a queue of their
- * own, so that light queries never wait behind them.
+ * A node's door. It lets in as many queries as keep the cluster's cores busy, so that a backlog waits here, where it costs
+ * nothing, and it refuses those that cannot begin in time. Thread-safe.
+ *
+ * <p>There is one {@link Lane} for short queries and one for long ones. Workers run light work first, so they have two queue
+ * delays: that of light work steers both lanes' windows, and that of heavy work only the second. A query's lane follows from how long others of its shape have lately run, and a short one that
+ * turns out long changes lanes. So a flood of long queries closes only their own window.
  */
 public final class Admission {
-    /** Two, so that one long query does not hold up all the others. When both are as large as they may be, one spills. */
-    private static final int BIG_PLACES = 2;
-    /** A query is big once it holds more than this share of the node's memory for queries. */
-    private static final int LIGHT_SHARE = 32;
+    private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
+    private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
+    private static final Duration TICK = Duration.ofMillis(10);
+    private static final Duration LIGHT_DELAY = Duration.ofMillis(10);
+    private static final Duration HEAVY_DELAY = Duration.ofMillis(50);
+    private static final int LEAST_WINDOW = 8;
+    private static final int SHAPES_KEPT = 4096;
 
-    final ConcurrencyLimiter limiter;
-    private final AdmissionQueue ordinary;
-    private final AdmissionQueue big;
-    private final AdmissionQueue tasks;
-    private final Memory node;
-    private final long nodeBytes;
+    /** A new shape is taken to be light, as a new task is. */
+    private static final long UNKNOWN_NANOS = Duration.ofMillis(5).toNanos();
 
-    public Admission(int maxRunning, int maxQueued, Memory node, long nodeBytes, int cores, Scheduler scheduler) {
-        limiter = new ConcurrencyLimiter(cores, scheduler);
-        ordinary = new AdmissionQueue(maxRunning, maxQueued);
-        big = new AdmissionQueue(BIG_PLACES, maxQueued);
-        tasks = new AdmissionQueue(BIG_PLACES, maxQueued);
-        this.node = node;
-        this.nodeBytes = nodeBytes;
+    /** Unless this many long queries are running, which a flood of new shapes would bring about. */
+    private static final int MANY_LONG_QUERIES = 64;
+
+    private final String self;
+    private final Scheduler clock;
+    private final Supplier<QueueDelay> ownDelay;
+    private final BooleanSupplier waitingForMemory;
+    private final QueueDelays delays = new QueueDelays();
+    private final Lane shortLane;
+    private final Lane longLane;
+    private final Cache<Integer, Long> nanosByShape =
+            CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build();
+    private long adjustedNanos;
+    private boolean ticking;
+    private long refused;
+
+    /** @param waitingForMemory whether queries that have begun are queued for memory, which closes the long ones' window */
+    public Admission(
+            String self, int cores, Scheduler clock, Supplier<QueueDelay> ownDelay, BooleanSupplier waitingForMemory) {
+        this.self = self;
+        this.clock = clock;
+        this.ownDelay = ownDelay;
+        this.waitingForMemory = waitingForMemory;
+        int least = Math.max(LEAST_WINDOW, cores);
+        shortLane = new Lane(new Window(least, 8 * least));
+        longLane = new Lane(new Window(LEAST_WINDOW, 2 * least));
+        adjustedNanos = now();
     }
 
-    public Permit forQuery() {
-        return new Permit(this, ordinary, big);
+    /** Takes note of the queue delay that came with a worker's reply. */
+    public void heard(String node, QueueDelay delay) {
+        delays.note(node, delay, now());
     }
 
     /**
-     * For a share of a join that some node has divided. Its coordinator waits for it in a big place, so it must never need one.
+     * @param shape equal for statements that differ only in their constants
+     * @param maxWait zero for no limit
+     * @throws CutlineException at once, if the query clearly cannot begin in that time
      */
-    public Permit forTask() {
-        return new Permit(this, tasks, tasks);
+    public Ticket enter(int shape, Duration maxWait) {
+        admitWaiting();
+        synchronized (this) {
+            Optional<Long> known = Optional.ofNullable(nanosByShape.getIfPresent(shape));
+            boolean isLong = known.map(nanos -> nanos > LONG_NANOS)
+                    .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
+            Lane lane = isLong ? longLane : shortLane;
+            Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN_NANOS), now());
+            if (lane.waiting() == 0 && lane.hasRoom()) {
+                run(ticket, lane);
+                ticket.admitted.complete(null);
+                return ticket;
+            }
+            Lane.Queue queue = lane.queueFor(ticket);
+            if (maxWait.isZero() || !queue.wouldOutlast(maxWait.toNanos(), now())) {
+                queue.add(ticket);
+                ticket.state = new State.Waiting(
+                        queue, maxWait.isZero() ? () -> {} : clock.schedule(maxWait, () -> expire(ticket, maxWait)));
+                keepTicking();
+                return ticket;
+            }
+            refused++;
+        }
+        throw refusal("could not begin", maxWait);
     }
 
-    boolean isBig(Memory query) {
-        return query.used() > nodeBytes / LIGHT_SHARE;
+    private static CutlineException refusal(String what, Duration maxWait) {
+        return ErrorCode.OVERLOADED.error(
+                "the cluster is overloaded: the query ",
+                what,
+                " within cutline.max_queue_wait (",
+                maxWait.toMillis(),
+                " ms)");
     }
 
-    boolean isShortOfMemory() {
-        return node.used() > nodeBytes / 2;
+    private void expire(Ticket ticket, Duration maxWait) {
+        synchronized (this) {
+            if (!(ticket.state instanceof State.Waiting)) {
+                return;
+            }
+            leave(ticket, new State.Closed());
+            refused++;
+        }
+        ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
     }
 
-    public int running() {
-        return ordinary.running() + big.running() + tasks.running();
+    synchronized void resume(Ticket ticket) {
+        if (ticket.state instanceof State.Idle) {
+            run(ticket, ticket.ranNanos > LONG_NANOS ? longLane : shortLane);
+        }
     }
 
-    public int queued() {
-        return ordinary.queued() + big.queued() + tasks.queued();
+    void close(Ticket ticket) {
+        synchronized (this) {
+            boolean began = ticket.state instanceof State.Running || ticket.state instanceof State.Idle;
+            leave(ticket, new State.Closed());
+            if (began) {
+                // A geometric mean, so that a cold start or a fault is soon forgotten.
+                nanosByShape
+                        .asMap()
+                        .merge(
+                                ticket.shape,
+                                Math.max(1, ticket.ranNanos),
+                                (usual, last) -> Math.round(Math.pow(usual, 0.75) * Math.pow(last, 0.25)));
+            }
+        }
+        admitWaiting();
+    }
+
+    private void run(Ticket ticket, Lane lane) {
+        ticket.state = new State.Running(lane);
+        ticket.sinceNanos = now();
+        lane.running.add(ticket);
+    }
+
+    private void leave(Ticket ticket, State next) {
+        assert Thread.holdsLock(this);
+        switch (ticket.state) {
+            case State.Waiting waiting -> {
+                waiting.queue().remove(ticket);
+                waiting.deadline().cancel();
+            }
+            case State.Running running -> {
+                running.lane().running.remove(ticket);
+                ticket.ranNanos += Math.max(0, now() - ticket.sinceNanos - ticket.pausedFor(now()));
+            }
+            case State.Idle _, State.Closed _ -> {}
+        }
+        ticket.state = next;
+    }
+
+    private void admitWaiting() {
+        List<Ticket> admitted = new ArrayList<>();
+        synchronized (this) {
+            if (now() - adjustedNanos >= TICK.toNanos()) {
+                adjust(now());
+            }
+            for (Lane lane : List.of(shortLane, longLane)) {
+                for (Optional<Ticket> next = lane.poll(); next.isPresent(); next = lane.poll()) {
+                    ((State.Waiting) next.get().state).deadline().cancel();
+                    run(next.get(), lane);
+                    admitted.add(next.get());
+                }
+            }
+        }
+        admitted.forEach(ticket -> ticket.admitted.complete(null));
+    }
+
+    private void adjust(long nowNanos) {
+        for (Lane lane : List.of(shortLane, longLane)) {
+            for (Ticket ticket : List.copyOf(lane.running)) {
+                if (ticket.pausedFor(nowNanos) > IDLE_NANOS) {
+                    leave(ticket, new State.Idle());
+                } else if (lane == shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
+                    leave(ticket, new State.Idle());
+                    run(ticket, longLane);
+                }
+            }
+        }
+        delays.note(self, ownDelay.get(), nowNanos);
+        QueueDelay delay = delays.cluster(nowNanos);
+        double light = (double) delay.lightNanos() / LIGHT_DELAY.toNanos();
+        double heavy = waitingForMemory.getAsBoolean()
+                ? Double.POSITIVE_INFINITY
+                : (double) delay.heavyNanos() / HEAVY_DELAY.toNanos();
+        shortLane.window.adjust(light, shortLane.running.size(), nowNanos - adjustedNanos);
+        // A long query may well consist of light tasks.
+        longLane.window.adjust(Math.max(light, heavy), longLane.running.size(), nowNanos - adjustedNanos);
+        adjustedNanos = nowNanos;
+    }
+
+    /** While queries wait, the windows must move even if none comes or ends. */
+    private synchronized void keepTicking() {
+        if (!ticking && waiting() > 0) {
+            ticking = true;
+            clock.schedule(TICK, this::tick);
+        }
+    }
+
+    private void tick() {
+        synchronized (this) {
+            ticking = false;
+        }
+        admitWaiting();
+        keepTicking();
+    }
+
+    long now() {
+        return clock.nanoTime();
+    }
+
+    public synchronized int waiting() {
+        return shortLane.waiting() + longLane.waiting();
+    }
+
+    public synchronized long refused() {
+        return refused;
+    }
+
+    public synchronized int shortWindow() {
+        return shortLane.window.size();
+    }
+
+    public synchronized int longWindow() {
+        return longLane.window.size();
     }
 }

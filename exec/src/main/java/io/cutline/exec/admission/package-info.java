@@ -1,7 +1,9 @@
 /**
- * Decides which of a node's queries run and which wait.
+ * Decides which of a node's queries begin, which wait and which are refused.
  *
- * <p>A query that is queued holds no memory. One that runs waits only for scans, which never queue, and for tasks, which wait
- * only for scans. So queries cannot deadlock, on one node or across several.
+ * <p>{@link io.cutline.exec.admission.Admission} is the door. A query that waits there has no cut and no memory. Behind it, only
+ * memory can make a query wait again ({@link io.cutline.exec.admission.BigQueries}), and it holds none while it does. One that
+ * runs waits only for scans, which need nothing but a core, and for tasks, which wait only for scans. So queries cannot
+ * deadlock, on one node or across several.
  */
 package io.cutline.exec.admission;

@@ -2,7 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
-import io.cutline.exec.admission.Admission;
+import io.cutline.exec.admission.BigQueries;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.spill.SpillFolder;
 import io.cutline.exec.task.Worker;
@@ -20,7 +20,7 @@ record Coordinator(
         ExchangeManager exchanges,
         Worker worker,
         SampleCache samples,
-        Admission admission,
+        BigQueries bigQueries,
         CpuScheduler cpu,
         Supplier<Memory> accounts,
         SpillFolder spillFolder,

@@ -9,8 +9,6 @@ import io.cutline.exec.spill.Spill;
  *
  * @param queryMemoryBytes {@code cutline.query_memory}: what one query may hold on this node
  * @param nodeMemoryBytes {@code cutline.node_query_memory}: what all queries may hold on it
- * @param maxRunning {@code cutline.max_running_queries}: how many it coordinates at once
- * @param maxQueued {@code cutline.max_queued_queries}: how many more may wait
  * @param cores {@code cutline.cores}: how many of the machine's its scans should use
  * @param pageBytes about how much a worker gathers before it replies
  * @param taskRows {@code cutline.task_rows}: a join's build side is divided among nodes in shares of at least this many
@@ -18,21 +16,16 @@ import io.cutline.exec.spill.Spill;
 public record EngineSettings(
         long queryMemoryBytes,
         long nodeMemoryBytes,
-        int maxRunning,
-        int maxQueued,
         int cores,
         long pageBytes,
         Spill.Limits spill,
         long taskRows,
         Branching branching) {
     /** With the usual limits on spilling, sharing and branching. */
-    public EngineSettings(
-            long queryMemoryBytes, long nodeMemoryBytes, int maxRunning, int maxQueued, int cores, long pageBytes) {
+    public EngineSettings(long queryMemoryBytes, long nodeMemoryBytes, int cores, long pageBytes) {
         this(
                 queryMemoryBytes,
                 nodeMemoryBytes,
-                maxRunning,
-                maxQueued,
                 cores,
                 pageBytes,
                 new Spill.Limits(
@@ -44,18 +37,15 @@ public record EngineSettings(
     }
 
     public EngineSettings with(Spill.Limits other) {
-        return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, other, taskRows, branching);
+        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, other, taskRows, branching);
     }
 
     public EngineSettings withTaskRows(long other) {
-        return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, other, branching);
+        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, other, branching);
     }
 
     public EngineSettings with(Branching other) {
-        return new EngineSettings(
-                queryMemoryBytes, nodeMemoryBytes, maxRunning, maxQueued, cores, pageBytes, spill, taskRows, other);
+        return new EngineSettings(queryMemoryBytes, nodeMemoryBytes, cores, pageBytes, spill, taskRows, other);
     }
 
     /** As this node's settings say. */
@@ -64,8 +54,6 @@ public record EngineSettings(
         return new EngineSettings(
                         queryBytes,
                         NodeSetting.NODE_QUERY_MEMORY.value(),
-                        NodeSetting.MAX_RUNNING_QUERIES.count(),
-                        NodeSetting.MAX_QUEUED_QUERIES.count(),
                         NodeSetting.CORES.count(),
                         Math.min(8 << 20, queryBytes / 128))
                 .with(new Spill.Limits(

@@ -49,7 +49,7 @@ record JoinTask(Engine.Query query, PhysicalPlan physicalPlan, long mostBytes) {
         long chunkBytes = Math.min(
                 mostBytes / CHUNK_SHARE,
                 PAGES_PER_CHUNK * coordinator.settings().pageBytes());
-        QueryRun run = new QueryRun(coordinator, query, coordinator.admission().forTask(), _ -> physicalPlan);
+        QueryRun run = new QueryRun(coordinator, query, coordinator.bigQueries().forTask(), _ -> physicalPlan);
         CompletableFuture<Reply> reply =
                 CompletableFuture.supplyAsync(() -> read(run, chunkBytes), Thread::startVirtualThread);
         reply.whenComplete((_, _) -> run.close());

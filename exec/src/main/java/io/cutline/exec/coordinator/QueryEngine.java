@@ -12,6 +12,7 @@ import io.cutline.core.rpc.Transport;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
+import io.cutline.exec.admission.BigQueries;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.spill.SpillFolder;
@@ -22,6 +23,7 @@ import io.cutline.plan.physical.PhysicalPlanner;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -45,6 +47,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
 
     private final Coordinator coordinator;
     private final MemoryPool pool;
+    private final Admission admission;
 
     /** An engine that shares no pool. */
     public QueryEngine(Host host, EngineSettings settings, MeterRegistry meters) {
@@ -59,20 +62,16 @@ public final class QueryEngine implements Engine, AutoCloseable {
         CpuScheduler cpu = new CpuScheduler(settings.cores());
         Worker worker = new Worker(host.shards(), host.store(), host.scheduler(), accounts, cpu, settings.pageBytes());
         worker.serve(host.transport());
-        Admission admission = new Admission(
-                settings.maxRunning(),
-                settings.maxQueued(),
-                memory,
-                settings.nodeMemoryBytes(),
-                settings.cores(),
-                host.scheduler());
+        BigQueries big = new BigQueries(memory, settings.nodeMemoryBytes());
+        admission = new Admission(
+                host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, () -> big.waiting() > 0);
         coordinator = new Coordinator(
                 host,
                 settings,
                 new ExchangeManager(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
-                admission,
+                big,
                 cpu,
                 accounts,
                 spillFolder,
@@ -90,8 +89,17 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Gauge.builder("cutline.query.spill", spillFolder::bytes)
                 .baseUnit("bytes")
                 .register(meters);
-        Gauge.builder("cutline.queries.running", admission::running).register(meters);
-        Gauge.builder("cutline.queries.queued", admission::queued).register(meters);
+        Gauge.builder("cutline.queries.running", big::running).register(meters);
+        Gauge.builder("cutline.queries.queued", () -> admission.waiting() + big.waiting())
+                .register(meters);
+        FunctionCounter.builder("cutline.queries.refused", admission, Admission::refused)
+                .register(meters);
+        Gauge.builder("cutline.admission.window", admission::shortWindow)
+                .tag("queries", "short")
+                .register(meters);
+        Gauge.builder("cutline.admission.window", admission::longWindow)
+                .tag("queries", "long")
+                .register(meters);
         Gauge.builder("cutline.tasks.runnable", cpu::runnable).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
         Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
@@ -99,8 +107,13 @@ public final class QueryEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public Admission admission() {
+        return admission;
+    }
+
+    @Override
     public Execution start(Query query) {
-        return new QueryRun(coordinator, query, coordinator.admission().forQuery(), Subqueries::plan);
+        return new QueryRun(coordinator, query, coordinator.bigQueries().forQuery(), Subqueries::plan);
     }
 
     @Override
@@ -136,7 +149,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         Pipeline pipeline =
                 new Pipeline(new Pipeline.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
         return new QueryRun(
-                coordinator, query, coordinator.admission().forQuery(), _ -> new PhysicalPlan(List.of(), pipeline));
+                coordinator, query, coordinator.bigQueries().forQuery(), _ -> new PhysicalPlan(List.of(), pipeline));
     }
 
     /** About how many rows a query without parameters would give. */

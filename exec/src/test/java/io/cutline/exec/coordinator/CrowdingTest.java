@@ -39,7 +39,7 @@ class CrowdingTest {
     @BeforeEach
     void start() throws IOException {
         var spill = new Spill.Limits(NODE_BYTES / 4 * 3, 1 << 30, 0);
-        cluster = new TestCluster(folder, new EngineSettings(NODE_BYTES, NODE_BYTES, 4, 64, 2, 1 << 15).with(spill));
+        cluster = new TestCluster(folder, new EngineSettings(NODE_BYTES, NODE_BYTES, 2, 1 << 15).with(spill));
         cluster.create("rows", Plans.MAPPING, 3, 65_000);
         cluster.load(
                 "rows",

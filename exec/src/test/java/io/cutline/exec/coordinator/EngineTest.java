@@ -60,8 +60,8 @@ class EngineTest {
                 .toList();
     }
 
-    private static EngineSettings settings(long queryBytes, long nodeBytes, int running, long pageBytes) {
-        return new EngineSettings(queryBytes, nodeBytes, running, 0, 2, pageBytes);
+    private static EngineSettings settings(long queryBytes, long nodeBytes, long pageBytes) {
+        return new EngineSettings(queryBytes, nodeBytes, 2, pageBytes);
     }
 
     /** Far too many rows to finish. */
@@ -153,7 +153,7 @@ class EngineTest {
 
     @Test
     void aStreamResumesOnAnotherReplicaWithNoRowRepeatedOrLost() throws IOException {
-        start(settings(1 << 26, 1 << 27, 8, 1));
+        start(settings(1 << 26, 1 << 27, 1));
         AtomicBoolean killed = new AtomicBoolean();
         Set<String> midShard = ConcurrentHashMap.newKeySet();
         cluster.network.loseReplies((node, reply) -> {
@@ -212,7 +212,7 @@ class EngineTest {
 
     @Test
     void aReaderThatStopsHoldsBoundedMemoryAndNoPlace() throws IOException {
-        start(settings(1 << 25, 1 << 26, 1, 1 << 16));
+        start(settings(1 << 25, 1 << 26, 1 << 16));
         try (Execution stalled = cluster.start("n0", endless())) {
             assertThat(stalled.next()).isPresent();
             await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gauge("cutline.queries.running") == 0);
@@ -225,21 +225,15 @@ class EngineTest {
 
     @Test
     void limitsNameTheirSettings() throws IOException {
-        start(settings(1 << 28, 1L << 32, 1, 1 << 16).with(new Spill.Limits(1 << 22, 1 << 22, 0)));
+        start(settings(1 << 28, 1L << 32, 1 << 16).with(new Spill.Limits(1 << 22, 1 << 22, 0)));
         try (Execution sort = cluster.start("n0", descending(endless(), 1))) {
             assertThatThrownBy(sort::next).hasMessageContaining("cutline.query_spill");
-        }
-        try (Execution first = cluster.start("n0", count(endless()));
-                Execution second = cluster.start("n0", scan("suppliers", 5))) {
-            CompletableFuture.runAsync(first::next, Thread::startVirtualThread);
-            await().atMost(Duration.ofMinutes(1)).until(() -> cluster.gauge("cutline.queries.running") == 1);
-            assertThatThrownBy(second::next).hasMessageContaining("cutline.max_queued_queries");
         }
     }
 
     @Test
     void workersForgetADeadCoordinator() throws IOException {
-        start(settings(1 << 26, 1 << 27, 8, 1));
+        start(settings(1 << 26, 1 << 27, 1));
         try (Execution execution = cluster.start("n3", scan("orders", ORDERS))) {
             execution.next();
             assertThat(cluster.gauge("cutline.fragments.held")).isPositive();

@@ -47,7 +47,7 @@ class PartitionedJoinTest {
     }
 
     private static EngineSettings settings(long queryBytes) {
-        return new EngineSettings(queryBytes, 256 << 20, 8, 8, 2, 1 << 14).withTaskRows(1000);
+        return new EngineSettings(queryBytes, 256 << 20, 2, 1 << 14).withTaskRows(1000);
     }
 
     private void start(EngineSettings settings, int groups, int cap) throws IOException {

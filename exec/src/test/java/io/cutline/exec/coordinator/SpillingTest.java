@@ -42,7 +42,7 @@ class SpillingTest {
     private TestCluster cluster;
 
     private void start(Spill.Limits limits, IntFunction<String> keyOfRow) throws IOException {
-        cluster = new TestCluster(folder, new EngineSettings(MEMORY, 64 << 20, 8, 8, 2, 1 << 15).with(limits));
+        cluster = new TestCluster(folder, new EngineSettings(MEMORY, 64 << 20, 2, 1 << 15).with(limits));
         cluster.create("rows", Plans.MAPPING, 3, 65_000);
         cluster.load(
                 "rows",

@@ -88,7 +88,7 @@ public class TestCluster implements AutoCloseable {
     }
 
     public static EngineSettings settings(long pageBytes) {
-        return new EngineSettings(256 << 20, 512 << 20, 8, 8, 2, pageBytes);
+        return new EngineSettings(256 << 20, 512 << 20, 2, pageBytes);
     }
 
     /** Makes an index with two shards in each of its groups. */

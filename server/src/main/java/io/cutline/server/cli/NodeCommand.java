@@ -1,9 +1,9 @@
 package io.cutline.server.cli;
 
-import io.cutline.core.settings.NodeSetting;
-import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.cluster.NodeConfig;
 import io.cutline.cluster.state.NodeTraits;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.server.Node;
 import io.cutline.server.security.Credentials;

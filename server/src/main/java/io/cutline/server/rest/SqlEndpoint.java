@@ -31,6 +31,7 @@ public final class SqlEndpoint {
             Map.entry("min_cut", "cutline.min_cut"),
             Map.entry("freshness", "cutline.freshness"),
             Map.entry("max_staleness", "cutline.max_staleness"),
+            Map.entry("max_queue_wait", "cutline.max_queue_wait"),
             Map.entry("cache", "cutline.cache"),
             Map.entry("time_zone", "TimeZone"),
             Map.entry("statement_timeout", "statement_timeout"));

@@ -2,13 +2,16 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.exec.admission.Ticket;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Ends one statement early, when its client cancels it or its time runs out. */
 final class CancellationToken implements AutoCloseable {
@@ -20,6 +23,7 @@ final class CancellationToken implements AutoCloseable {
     private Consumer<CutlineException> stop = _ -> {};
 
     private Runnable closed = () -> {};
+    private Optional<Ticket> ticket = Optional.empty();
 
     /** @param timeout zero for none */
     CancellationToken(Scheduler scheduler, Duration timeout) {
@@ -56,6 +60,22 @@ final class CancellationToken implements AutoCloseable {
         }
     }
 
+    /** Waits until the statement may begin. The ticket is closed with this. */
+    void awaitAdmission(Ticket given) {
+        ticket = Optional.of(given);
+        await(given.admitted());
+    }
+
+    /** Does work that a client is waiting for. Between such calls the statement goes at its client's pace. */
+    <T> T forClient(Supplier<T> work) {
+        ticket.ifPresent(Ticket::resume);
+        try {
+            return work.get();
+        } finally {
+            ticket.ifPresent(Ticket::pause);
+        }
+    }
+
     void onClose(Runnable action) {
         closed = action;
     }
@@ -70,7 +90,7 @@ final class CancellationToken implements AutoCloseable {
     <T> T await(CompletableFuture<T> future) {
         onCancel(_ -> future.cancel(false));
         try {
-            return future.join();
+            return CpuScheduler.await(future);
         } catch (CompletionException | CancellationException e) {
             check();
             throw CutlineException.of(e);
@@ -81,6 +101,7 @@ final class CancellationToken implements AutoCloseable {
     public void close() {
         timer.ifPresent(Scheduler.Timer::cancel);
         onCancel(_ -> {});
+        ticket.ifPresent(Ticket::close);
         closed.run();
     }
 }

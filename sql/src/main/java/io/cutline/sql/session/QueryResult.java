@@ -102,7 +102,7 @@ final class QueryResult implements Result {
         Optional<Batch> next;
         do {
             watch.check();
-            next = nextBatch();
+            next = watch.forClient(this::nextBatch);
         } while (next.isPresent() && next.get().rows() == 0);
         rerun = NO_RERUN;
         return next;

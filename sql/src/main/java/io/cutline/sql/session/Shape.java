@@ -56,6 +56,17 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
         return new Shape(tokens, Lists.map(literals, Expr::type), literals, zone);
     }
 
+    /** Equal for statements that differ only in their constants, and rarely for others. It needs no parsing. */
+    static int hash(List<Token> tokens) {
+        int hash = 0;
+        for (Token token : tokens) {
+            if (token.kind() != Kind.STRING && token.kind() != Kind.NUMBER) {
+                hash = 31 * hash + token.text().hashCode();
+            }
+        }
+        return hash;
+    }
+
     private static Expr constantOf(Token token) {
         return token.kind() == Kind.STRING ? Typing.string(token.text()) : Typing.number(token.text());
     }

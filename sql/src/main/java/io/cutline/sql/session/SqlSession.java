@@ -126,7 +126,9 @@ final class SqlSession implements Session {
         CancellationToken watch = queries.watch();
         host.activity().begin(host.caller(), tokens, watch);
         try {
-            return query.apply(watch);
+            watch.awaitAdmission(
+                    host.engine().admission().enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT)));
+            return watch.forClient(() -> query.apply(watch));
         } catch (RuntimeException e) {
             watch.close();
             throw e;

@@ -6,6 +6,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
@@ -20,6 +21,7 @@ import io.cutline.cut.CutLease;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.admission.Admission;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -47,6 +49,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     final MemoryPool pool = MemoryPool.withLimits(Map.of());
     final Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
+    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, () -> false);
     long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
@@ -78,6 +81,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     @Override
     public MemoryPool pool() {
         return pool;
+    }
+
+    @Override
+    public Admission admission() {
+        return admission;
     }
 
     @Override

@@ -1,0 +1,89 @@
+package io.cutline.exec.admission;
+
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedSet;
+
+/**
+ * The queries that share one {@link Window}, and those that wait for it. For the holder of {@link Admission}'s lock.
+ *
+ * <p>Two thirds of the window go in order of arrival, so that no kind of query starves. The other third is for those that cost
+ * less than half as much as the ones they would wait behind.
+ */
+final class Lane {
+    private static final double MOST_CREDIT_NANOS = 1e8;
+
+    final Window window;
+    final SequencedSet<Ticket> running = new LinkedHashSet<>();
+    private final Queue ordinary = new Queue();
+    private final Queue light = new Queue();
+
+    /** How much work may now pass those that came earlier. */
+    private double creditNanos;
+
+    Lane(Window window) {
+        this.window = window;
+    }
+
+    /** Tickets in order of arrival. */
+    static final class Queue {
+        private final SequencedSet<Ticket> tickets = new LinkedHashSet<>();
+        private long costNanos;
+        private long admitted;
+
+        void add(Ticket ticket) {
+            ticket.admittedBefore = admitted;
+            tickets.add(ticket);
+            costNanos += ticket.expectedNanos;
+        }
+
+        void remove(Ticket ticket) {
+            boolean waited = tickets.remove(ticket);
+            assert waited;
+            costNanos -= ticket.expectedNanos;
+        }
+
+        /**
+         * Whether one more would wait longer than this, at the pace that the queue has kept since its first ticket came. That
+         * ticket must have waited for half as long, or a burst or a short stall could be taken for an overload.
+         */
+        boolean wouldOutlast(long mostNanos, long nowNanos) {
+            if (tickets.isEmpty()) {
+                return false;
+            }
+            Ticket first = tickets.getFirst();
+            double waitedNanos = nowNanos - first.sinceNanos;
+            double nanosEach = waitedNanos / Math.max(1, admitted - first.admittedBefore);
+            return waitedNanos > mostNanos / 2.0 && tickets.size() * nanosEach > mostNanos;
+        }
+    }
+
+    boolean hasRoom() {
+        return running.size() < window.size();
+    }
+
+    int waiting() {
+        return ordinary.tickets.size() + light.tickets.size();
+    }
+
+    Queue queueFor(Ticket ticket) {
+        return 2 * ticket.expectedNanos * ordinary.tickets.size() < ordinary.costNanos ? light : ordinary;
+    }
+
+    /** Takes the next ticket out of its queue, if there is room for it. */
+    Optional<Ticket> poll() {
+        if (waiting() == 0 || !hasRoom()) {
+            return Optional.empty();
+        }
+        boolean lightIsOldest = ordinary.tickets.isEmpty()
+                || (!light.tickets.isEmpty()
+                        && light.tickets.getFirst().sinceNanos - ordinary.tickets.getFirst().sinceNanos < 0);
+        boolean passes = !lightIsOldest && !light.tickets.isEmpty() && creditNanos > 0;
+        Queue queue = lightIsOldest || passes ? light : ordinary;
+        Ticket next = queue.tickets.getFirst();
+        queue.remove(next);
+        queue.admitted++;
+        creditNanos = Math.min(MOST_CREDIT_NANOS, creditNanos + next.expectedNanos * (passes ? -1 : 0.5));
+        return Optional.of(next);
+    }
+}

@@ -1,0 +1,75 @@
+package io.cutline.exec.admission;
+
+import io.cutline.core.rpc.Scheduler;
+import java.util.concurrent.CompletableFuture;
+
+/** One query's standing with {@link Admission}, whose lock guards it. It must be closed, whether or not it was admitted. */
+public final class Ticket implements AutoCloseable {
+    /** Waiting, then running, then running and idle by turns, and closed from any of them. */
+    sealed interface State {
+        record Waiting(Lane.Queue queue, Scheduler.Timer deadline) implements State {}
+
+        record Running(Lane lane) implements State {}
+
+        /** Its client has stopped reading, so it takes no room. */
+        record Idle() implements State {}
+
+        record Closed() implements State {}
+    }
+
+    private static final long READING = Long.MIN_VALUE;
+
+    final int shape;
+    final long expectedNanos;
+    final CompletableFuture<Void> admitted = new CompletableFuture<>();
+    private final Admission admission;
+
+    State state = new State.Idle();
+
+    /** When it came into that state. */
+    long sinceNanos;
+
+    /** How long it ran before that. */
+    long ranNanos;
+
+    /** How many its queue had admitted when it came. */
+    long admittedBefore;
+
+    private volatile long pausedNanos = READING;
+
+    Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
+        this.admission = admission;
+        this.shape = shape;
+        this.expectedNanos = expectedNanos;
+        sinceNanos = nowNanos;
+    }
+
+    /** Completes when the query may begin, or fails when it has waited for as long as it may. */
+    public CompletableFuture<Void> admitted() {
+        return admitted;
+    }
+
+    /** Says that the client has been given rows. Unless it soon asks for more, the query stops taking room. */
+    public void pause() {
+        pausedNanos = admission.now();
+    }
+
+    /** Says that the client wants more rows. A query that has begun is never held back. */
+    public void resume() {
+        if (pausedNanos != READING) {
+            pausedNanos = READING;
+            admission.resume(this);
+        }
+    }
+
+    long pausedFor(long nowNanos) {
+        long since = pausedNanos;
+        return since == READING ? 0 : nowNanos - since;
+    }
+
+    /** Doing so again does nothing. */
+    @Override
+    public void close() {
+        admission.close(this);
+    }
+}

@@ -1,0 +1,37 @@
+package io.cutline.exec.admission;
+
+import java.time.Duration;
+
+/**
+ * How many queries may run at once. It narrows while workers' queues are longer than a target and widens while they are shorter,
+ * by time and not by answers, so queries that are stuck on a silent node or a lost shard never close it.
+ */
+final class Window {
+    /** With empty queues it doubles in this time, and with queues of twice the target it halves. */
+    private static final double DOUBLING_NANOS = Duration.ofMillis(150).toNanos();
+
+    /** No client port takes more connections. */
+    private static final int MOST = 8192;
+
+    private final int least;
+    private final int resting;
+    private double size;
+
+    /** @param resting what it returns to when it holds nobody back, so that a burst or a fault finds room */
+    Window(int least, int resting) {
+        this.least = least;
+        this.resting = resting;
+        size = resting;
+    }
+
+    /** @param load the queue delay, as a multiple of its target */
+    void adjust(double load, int running, long elapsedNanos) {
+        double slack = Math.max(-1, 1 - load);
+        double most = Math.clamp(2L * running, resting, MOST);
+        size = Math.clamp(size * Math.pow(2, slack * Math.min(1, elapsedNanos / DOUBLING_NANOS)), least, most);
+    }
+
+    int size() {
+        return (int) size;
+    }
+}

@@ -1,0 +1,69 @@
+package io.cutline.exec.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.cpu.QueueDelay;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+    private static final QueueDelay FULL = new QueueDelay(1_000_000_000, 1_000_000_000);
+
+    private final Simulation sim = new Simulation(1);
+    private QueueDelay delay = QueueDelay.NONE;
+    private final Admission admission = new Admission("node", 1, sim.start("node"), () -> delay, () -> false);
+
+    private List<Ticket> enter(int count, Duration maxWait) {
+        return Stream.generate(() -> admission.enter(1, maxWait)).limit(count).toList();
+    }
+
+    private static long begun(List<Ticket> tickets) {
+        return tickets.stream().takeWhile(ticket -> ticket.admitted().isDone()).count();
+    }
+
+    @Test
+    void aBacklogStartsInOrderAsOthersEnd() {
+        List<Ticket> tickets = enter(100, Duration.ZERO);
+        int window = admission.shortWindow();
+        assertThat(begun(tickets)).isEqualTo(window);
+        tickets.get(3).close();
+        tickets.get(3).close();
+        assertThat(begun(tickets)).isEqualTo(window + 1);
+        tickets.getLast().close();
+        assertThat(admission.waiting()).isEqualTo(100 - window - 2);
+    }
+
+    @Test
+    void queriesThatNeverEndHoldUpNoOthers() {
+        List<Ticket> tickets = enter(500, Duration.ZERO);
+        sim.run(Duration.ofSeconds(1));
+        assertThat(begun(tickets)).isEqualTo(tickets.size());
+    }
+
+    @Test
+    void queriesWhoseClientsStopReadingTakeNoRoom() {
+        delay = FULL;
+        List<Ticket> tickets = enter(100, Duration.ZERO);
+        tickets.stream().limit(begun(tickets)).forEach(Ticket::pause);
+        long before = begun(tickets);
+        sim.run(Duration.ofMillis(100));
+        assertThat(begun(tickets)).isEqualTo(tickets.size()).isGreaterThan(before);
+    }
+
+    @Test
+    void aQueryThatCannotBeginInTimeIsRefusedWithTheNameOfTheSetting() {
+        delay = FULL;
+        List<Ticket> tickets = enter(100, Duration.ofMillis(200));
+        sim.run(Duration.ofMillis(150));
+        assertThatThrownBy(() -> admission.enter(1, Duration.ofMillis(200)))
+                .hasMessageContaining("could not begin within cutline.max_queue_wait (200 ms)");
+        assertThat(tickets.getLast().admitted()).isNotDone();
+        sim.run(Duration.ofMillis(60));
+        assertThat(tickets.getLast().admitted().exceptionNow()).hasMessageContaining("cutline.max_queue_wait");
+        assertThat(admission.waiting()).isZero();
+    }
+}
