@@ -1,5 +1,7 @@
 # Cold start
 
+*[Warming up](warming-up.md) reversed this entry: the drill is gone.*
+
 ## The problem
 
 A cluster that has been loaded has never run a join. [Its first ones](tail-latency.md) meet interpreted code, a compiler that
@@ -21,7 +23,7 @@ compare. Nothing here was run on the reference set-up.
 
 ## The drill
 
-A node that reaches 300,000 documents before it has run 200 scans starts a [`Drill`](../server/src/main/java/io/cutline/server/drill/Drill.java):
+A node that reaches 300,000 documents before it has run 200 scans starts a `Drill`:
 8,000 joins of eleven common forms over 25,000 made-up rows, through two engines with a store of their own. It ends after 30 s,
 or when real scans come. A throwaway cluster would have been less code, but would listen on ports that nobody gave the node.
 

@@ -9,7 +9,6 @@ import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
-import io.cutline.server.drill.DrillWhenLoaded;
 import io.cutline.server.http.Authenticator;
 import io.cutline.server.http.HttpProtocol;
 import io.cutline.server.http.Reply;
@@ -61,7 +60,6 @@ public final class Node implements AutoCloseable {
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
-    private final DrillWhenLoaded drills = new DrillWhenLoaded();
     private final Ports ports = new Ports();
     private final NodeConfig config;
     private final ClusterNode cluster;
@@ -69,6 +67,7 @@ public final class Node implements AutoCloseable {
     private final QueryEngine engine;
     private final ViewEngine views;
     private final SqlService sessions;
+    private final WarmUp warmUp;
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
@@ -91,6 +90,7 @@ public final class Node implements AutoCloseable {
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), meters);
         views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
         sessions = new SqlService(cluster.catalog(), cuts, views, queryThread, InstantSource.system());
+        warmUp = new WarmUp(sessions, config.data().resolve("queries"));
     }
 
     /**
@@ -122,8 +122,8 @@ public final class Node implements AutoCloseable {
         LOG.info("stopping");
         ports.drain(TIME_TO_ANSWER);
         ports.close();
+        warmUp.close();
         views.close();
-        drills.close();
         engine.close();
         cutThread.close();
         cluster.close();
@@ -137,8 +137,7 @@ public final class Node implements AutoCloseable {
                 ? Optional.of(credentials.get().forClients(cluster.catalog()))
                 : Optional.empty();
         cuts.start();
-        WarmUp.run(cluster, config.seeds(), sessions);
-        drills.start(cluster.shardStore(), config.data().resolve("drill"));
+        warmUp.run(cluster, config.seeds());
         Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
         Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
         measure();

@@ -1,54 +1,112 @@
 package io.cutline.server;
 
 import io.cutline.cluster.ClusterNode;
+import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.sql.session.QueryReplay;
 import io.cutline.sql.session.RecentQueries;
+import io.cutline.sql.session.RecentQueries.Samples;
 import io.cutline.sql.session.SqlService;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node does between starting and opening its ports to clients. */
-final class WarmUp {
+/** Keeps the node's recent queries in a file, and replays them, or a busier node's, between a start and the opening of its ports. */
+final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration JOIN_LIMIT = Duration.ofSeconds(3);
-    private static final Duration REHEARSAL_LIMIT = Duration.ofSeconds(8);
+    private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
+
+    /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
+    private static final long MILLIS_PER_QUERY = 20;
+
+    private static final long LEAST_MILLIS = 3_000;
+    private static final long MOST_MILLIS = 20_000;
 
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
 
-    private WarmUp() {}
+    private final ThreadScheduler thread = new ThreadScheduler("recent-queries");
+    private final SqlService sql;
+    private final RecentQueries recent;
+    private final Path file;
+    private Samples saved = Samples.NONE;
 
-    /** Rehearses what the seeds have just run. In a new or idle cluster that is nothing, and takes no time. */
-    static void run(ClusterNode cluster, List<String> seeds, SqlService sql) {
-        cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(sql.recentQueries()));
-        Thread.ofPlatform().name("warm-up").daemon().start(sql::warmUp);
-        List<RecentQueries.Sample> samples = ask(cluster, seeds);
-        if (!samples.isEmpty()) {
-            cluster.joined()
-                    .copy()
-                    .completeOnTimeout(null, JOIN_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-            LOG.info("rehearsed {} queries", sql.rehearse(samples, REHEARSAL_LIMIT));
-        }
+    WarmUp(SqlService sql, Path file) {
+        this.sql = sql;
+        this.file = file;
+        recent = sql.recentQueries();
     }
 
-    private static List<RecentQueries.Sample> ask(ClusterNode cluster, List<String> seeds) {
-        List<CompletableFuture<List<RecentQueries.Sample>>> replies = seeds.stream()
+    /** In a new cluster there is nothing to replay, and this takes no time. */
+    void run(ClusterNode cluster, List<String> seeds) {
+        recent.adopt(takeSaved());
+        cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
+        Thread.ofPlatform().name("warm-up").daemon().start(sql::warmUp);
+        seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
                         .callAddress(seed, QueryReplay.RECENT, Rpc.Empty.INSTANCE, ASK_TIMEOUT)
-                        .handle((reply, failure) -> failure == null ? reply.all() : List.<RecentQueries.Sample>of()))
-                .toList();
-        return replies.stream()
-                .map(CompletableFuture::join)
-                .max(Comparator.comparingInt(List::size))
-                .orElse(List.of());
+                        .exceptionally(_ -> Samples.NONE))
+                .toList()
+                .forEach(reply -> recent.adopt(reply.join()));
+        int traffic = recent.samples().traffic();
+        if (traffic > 0) {
+            replay(cluster, Duration.ofMillis(Math.clamp(MILLIS_PER_QUERY * traffic, LEAST_MILLIS, MOST_MILLIS)));
+        }
+        thread.execute(this::save);
+        thread.repeat(SAVE_EVERY, this::save);
+    }
+
+    private void replay(ClusterNode cluster, Duration limit) {
+        long startNanos = thread.nanoTime();
+        cluster.joined()
+                .copy()
+                .completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        int answered = sql.replay(limit.minusNanos(thread.nanoTime() - startNanos));
+        LOG.info(
+                "warmed up on {} recent queries in {} ms",
+                answered,
+                TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
+    }
+
+    /** The file is gone until the replay is over, so that a query which ends the process cannot do so at each start. */
+    private Samples takeSaved() {
+        try {
+            try {
+                return CheckedFile.read(file, Samples.class).orElse(Samples.NONE);
+            } finally {
+                Files.deleteIfExists(file);
+            }
+        } catch (IOException e) {
+            LOG.warn("starting without this node's recent queries: {}", e.toString());
+            return Samples.NONE;
+        }
+    }
+
+    private synchronized void save() {
+        Samples now = recent.samples();
+        try {
+            if (!now.equals(saved)) {
+                CheckedFile.write(file, Samples.class, now);
+                saved = now;
+            }
+        } catch (IOException e) {
+            LOG.debug("Could not save the recent queries", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+        save();
     }
 }

@@ -24,7 +24,7 @@ import org.apache.lucene.util.IOUtils;
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * spill/             the temporary files of queries
- * drill/             made-up data, while the node warms up
+ * queries            recent queries, to warm up on at the next start
  * trash/             what is being deleted
  * </pre>
  */

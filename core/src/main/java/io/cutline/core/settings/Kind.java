@@ -53,7 +53,10 @@ sealed interface Kind {
 
         @Override
         public long parse(String text, long heapBytes) {
-            return amount(text, Map.of("ms", 1L, "s", 1000L, "min", 60_000L), "a time, such as 250ms, 5s or 2min");
+            return amount(
+                    text,
+                    Map.of("ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L),
+                    "a time, such as 250ms, 5s or 2min");
         }
 
         @Override

@@ -31,7 +31,8 @@ public enum NodeSetting {
     VIEW_OWNERS(Kind.count(1), "3", "How many nodes keep the views over one large index. Each fetches its changes."),
     VIEW_EAGER(Kind.FLAG, "false", "Keeps a view whatever it costs. For tests."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
-    DRILL_FROM_DOCUMENTS(Kind.count(0), "300000", "A node that holds this many before its first query warms up.");
+    KEEP_RECENT_QUERIES(
+            Kind.TIME, "24h", "How long a query and its constants may be kept to warm up on. 0s keeps none.");
 
     /** A value that depends on the machine, or on settings earlier in the list. */
     private record Default(String inWords, ToLongFunction<NodeSettings> value) {}

@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -35,7 +34,6 @@ public final class LuceneShardStore implements ShardStore {
     private final IOFunction<Path, Directory> disk;
     private final Background background;
     private final Projections projections;
-    private final LongAdder scans = new LongAdder();
     private final AtomicBoolean maintaining = new AtomicBoolean();
     private final Set<LuceneShard> shards = ConcurrentHashMap.newKeySet();
     private final Map<UUID, Integer> maxTermsCounts = new ConcurrentHashMap<>();
@@ -82,7 +80,6 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public Scanner scanner(UUID index, ScanSpec spec) {
-        scans.increment();
         int cap = maxTermsCounts.getOrDefault(index, Integer.MAX_VALUE);
         int terms = spec.mostTerms();
         if (terms > cap) {
@@ -109,16 +106,6 @@ public final class LuceneShardStore implements ShardStore {
     public void close() {
         shards.forEach(LuceneShard::close);
         background.close();
-    }
-
-    /** The documents in all open shards. */
-    public long documents() {
-        return shards.stream().mapToLong(LuceneShard::count).sum();
-    }
-
-    /** How many scans have been prepared. */
-    public long scans() {
-        return scans.sum();
     }
 
     /** What column arrays, postings, projections and dictionaries take now. */

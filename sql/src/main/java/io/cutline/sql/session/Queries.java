@@ -77,10 +77,10 @@ final class Queries implements QueryResult.Owner {
             if (snapshot.report().isPresent()) {
                 // Literals that were lifted are still in the tokens, and a query that has any has no other values.
                 host.recent()
-                        .note(new RecentQueries.Sample(
+                        .note(
                                 query.tokens(),
                                 bound.params().subList(0, values.size()),
-                                Optional.of(settings.get(Setting.TIME_ZONE))));
+                                settings.get(Setting.TIME_ZONE));
             }
             return new QueryResult.Run(host.engine().start(bound), snapshot);
         } catch (RuntimeException e) {

@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.plan.algebra.Lists;
@@ -8,79 +9,118 @@ import io.cutline.sql.Prepared;
 import io.cutline.sql.session.RecentQueries.Sample;
 import io.cutline.sql.session.RecentQueries.Samples;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs another node's recent queries and drops their rows. A node that returns to a busy cluster does this before it
- * takes clients, so that none of them waits while classes load, plans are made and code is compiled.
+ * Runs recent queries again and drops their rows. A node that starts does this before it takes clients, so that none of them
+ * waits while classes load, code is compiled, and columns and projections are built.
+ *
+ * <p>It runs as many as a node of the cluster did in half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
+ * an equal share of the time, so a heavy one runs seldom. Only queries that their users had the right to run were ever noted.
  */
 public final class QueryReplay {
-    /** Asks a node what it has run in the last seconds. */
+    /** Asks a node what it has lately run. */
     public static final Rpc<Rpc.Empty, Samples> RECENT =
             Rpc.of("sql.recent", Rpc.Lane.QUERY, Rpc.Empty.class, Samples.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(QueryReplay.class);
     private static final int THREADS = 4;
-    private static final int ROUNDS = 3;
+
+    /** After a restart of all nodes, the shards take some seconds to give a first cut. */
+    private static final Duration PAUSE_FOR_A_CUT = Duration.ofMillis(100);
+
+    /** The samples of one shape, and what they have had so far. */
+    private record Shape(List<Sample> samples, int runs, long spentNanos) {}
 
     private final SqlService.Host host;
-    private final List<Sample> samples;
     private final long endNanos;
     private final AtomicInteger answered = new AtomicInteger();
 
-    QueryReplay(SqlService.Host host, List<Sample> samples, Duration limit) {
+    /** Those that no thread is running. */
+    private final Queue<Shape> waiting =
+            new PriorityQueue<>(Comparator.comparingLong(Shape::spentNanos).thenComparingInt(Shape::runs));
+
+    private int runsLeft;
+
+    QueryReplay(SqlService.Host host, Samples samples, Duration limit) {
         this.host = host;
-        this.samples = samples;
         endNanos = host.scheduler().nanoTime() + limit.toNanos();
+        runsLeft = Math.max(samples.traffic(), samples.all().size());
+        samples.all().stream()
+                .collect(Collectors.groupingBy(Sample::shape))
+                .values()
+                .forEach(alike -> waiting.add(new Shape(alike, 0, 0)));
     }
 
     /** Blocks, and says how many queries were answered. */
     int run() {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int i = 0; i < THREADS; i++) {
-                List<Sample> order = new ArrayList<>(samples);
-                Collections.rotate(order, i * order.size() / THREADS);
-                threads.execute(() -> runRounds(order));
+                threads.execute(this::takeTurns);
             }
         }
         return answered.get();
     }
 
-    /** A query that fails is not tried again. */
-    private void runRounds(List<Sample> order) {
-        for (int round = 0; round < ROUNDS; round++) {
-            order.removeIf(sample -> !answers(sample));
+    /** A shape that fails is not tried again. */
+    private void takeTurns() {
+        for (Optional<Shape> next = take(); next.isPresent(); next = take()) {
+            Shape shape = next.get();
+            long startNanos = host.scheduler().nanoTime();
+            if (answers(shape.samples().get(shape.runs() % shape.samples().size()))) {
+                // The first run pays for everything that is cold, and says little of the query.
+                long tookNanos = shape.runs() == 0 ? 0 : host.scheduler().nanoTime() - startNanos;
+                putBack(new Shape(shape.samples(), shape.runs() + 1, shape.spentNanos() + tookNanos));
+            }
         }
     }
 
+    private synchronized Optional<Shape> take() {
+        return !waiting.isEmpty() && runsLeft-- > 0 ? Optional.of(waiting.remove()) : Optional.empty();
+    }
+
+    private synchronized void putBack(Shape shape) {
+        waiting.add(shape);
+    }
+
     private boolean answers(Sample sample) {
-        long leftMillis =
-                TimeUnit.NANOSECONDS.toMillis(endNanos - host.scheduler().nanoTime());
-        if (leftMillis <= 0) {
-            return false;
+        for (long leftMillis = leftMillis(); leftMillis > 0; leftMillis = leftMillis()) {
+            Settings settings =
+                    new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
+            try (SqlSession session = new SqlSession(host, settings)) {
+                session.set(Setting.TIME_ZONE.key, sample.timeZone());
+                Prepared query =
+                        session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));
+                // One batch is enough, however long the answer.
+                session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
+                        .next();
+                answered.incrementAndGet();
+                return true;
+            } catch (CutlineException e) {
+                LOG.debug("A query failed when it was replayed", e);
+                if (e.code() != ErrorCode.CUT_UNAVAILABLE) {
+                    break;
+                }
+                LockSupport.parkNanos(PAUSE_FOR_A_CUT.toNanos());
+            }
         }
-        Settings settings =
-                new Settings(Map.of("statement_timeout", String.valueOf(leftMillis), "cutline.cache", "off"));
-        try (SqlSession session = new SqlSession(host, settings)) {
-            sample.timeZone().ifPresent(zone -> session.set(Setting.TIME_ZONE.key, zone));
-            Prepared query = session.prepareQuery(sample.tokens(), Lists.map(sample.parameters(), Expr.Literal::type));
-            // One batch is enough, however long the answer.
-            session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
-                    .next();
-            answered.incrementAndGet();
-            return true;
-        } catch (CutlineException e) {
-            LOG.debug("A query failed in rehearsal", e);
-            return false;
-        }
+        return false;
+    }
+
+    private long leftMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(endNanos - host.scheduler().nanoTime());
     }
 }

@@ -1,26 +1,36 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.expr.Expr;
-import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.wire.Added;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.SequencedMap;
 
-/** The last queries that this node started, for a node that wants to rehearse. Thread-safe. */
+/** The last few queries of each shape that this node has lately started, for a {@link QueryReplay}. Thread-safe. */
 public final class RecentQueries {
-    private static final int MOST_KEPT = 64;
-    private static final long MOST_BYTES_EACH = 16_000;
-    private static final long FORGET_AFTER_NANOS = Duration.ofSeconds(10).toNanos();
+    /** How busy a node is counts its queries in this long. */
+    private static final Duration PERIOD = Duration.ofSeconds(30);
 
-    /** A query as it was run. */
-    public record Sample(
-            List<Token> tokens,
-            List<Expr.Literal> parameters,
-            @Added(tag = 0, skippable = true) Optional<String> timeZone) {
+    private static final int MOST_SHAPES = 32;
+    private static final int MOST_OF_A_SHAPE = 8;
+    private static final long MOST_BYTES_EACH = 8_000;
+
+    /** A query as it was run. Its constants may be private, so it goes only where documents go, and is not kept for long. */
+    public record Sample(List<Token> tokens, List<Expr.Literal> parameters, String timeZone, long ranAtMillis) {
+        /** The same for queries that differ only in their constants. A collision costs only a sample. */
+        int shape() {
+            int hash = 0;
+            for (Token token : tokens) {
+                boolean constant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
+                hash = 31 * hash + (constant ? 0 : token.text().hashCode());
+            }
+            return hash;
+        }
+
         private long size() {
             return tokens.stream().mapToLong(token -> token.text().length() + 1).sum()
                     + parameters.stream()
@@ -29,33 +39,78 @@ public final class RecentQueries {
         }
     }
 
-    public record Samples(List<Sample> all) {}
+    /** @param traffic how many queries the node started in half a minute, when it last had any */
+    public record Samples(List<Sample> all, int traffic) {
+        public static final Samples NONE = new Samples(List.of(), 0);
+    }
 
-    private record Noted(Sample sample, long nanos) {}
+    private final InstantSource clock;
+    private final Duration retention;
 
-    private final Scheduler clock;
-    private final Deque<Noted> noted = new ArrayDeque<>();
+    /** The one that was run last is last. */
+    private final SequencedMap<Integer, Deque<Sample>> byShape = new LinkedHashMap<>(16, 0.75f, true);
 
-    RecentQueries(Scheduler clock) {
+    private long periodStartMillis;
+    private int inThisPeriod;
+    private int inLastPeriod;
+
+    RecentQueries(InstantSource clock, Duration retention) {
         this.clock = clock;
+        this.retention = retention;
     }
 
-    void note(Sample sample) {
-        if (sample.size() <= MOST_BYTES_EACH) {
-            add(new Noted(sample, clock.nanoTime()));
+    void note(List<Token> tokens, List<Expr.Literal> parameters, String timeZone) {
+        Sample sample = new Sample(tokens, parameters, timeZone, clock.millis());
+        if (retention.isPositive() && sample.size() <= MOST_BYTES_EACH) {
+            int shape = sample.shape();
+            synchronized (this) {
+                count(sample.ranAtMillis());
+                add(shape, sample);
+            }
         }
     }
 
-    private synchronized void add(Noted query) {
-        if (noted.size() == MOST_KEPT) {
-            noted.removeFirst();
+    private void count(long nowMillis) {
+        if (Math.abs(nowMillis - periodStartMillis) > PERIOD.toMillis()) {
+            periodStartMillis = nowMillis;
+            inLastPeriod = inThisPeriod;
+            inThisPeriod = 0;
         }
-        noted.addLast(query);
+        inThisPeriod++;
     }
 
-    synchronized Samples samples() {
-        long now = clock.nanoTime();
-        noted.removeIf(query -> now - query.nanos() > FORGET_AFTER_NANOS);
-        return new Samples(noted.stream().map(Noted::sample).toList());
+    private void add(int shape, Sample sample) {
+        Deque<Sample> alike = byShape.computeIfAbsent(shape, _ -> new ArrayDeque<>());
+        alike.addLast(sample);
+        if (alike.size() > MOST_OF_A_SHAPE) {
+            alike.removeFirst();
+        }
+        if (byShape.size() > MOST_SHAPES) {
+            byShape.pollFirstEntry();
+        }
+    }
+
+    /** Takes these in place of its own, unless its own are from a busier node. They keep their age. */
+    public synchronized void adopt(Samples others) {
+        List<Sample> young = others.all().stream().filter(this::isYoung).toList();
+        if (!young.isEmpty() && others.traffic() > samples().traffic()) {
+            byShape.clear();
+            young.forEach(sample -> add(sample.shape(), sample));
+            inThisPeriod = others.traffic();
+        }
+    }
+
+    public synchronized Samples samples() {
+        byShape.values().forEach(alike -> alike.removeIf(sample -> !isYoung(sample)));
+        byShape.values().removeIf(Deque::isEmpty);
+        return byShape.isEmpty()
+                ? Samples.NONE
+                : new Samples(
+                        byShape.values().stream().flatMap(Deque::stream).toList(),
+                        Math.max(inThisPeriod, inLastPeriod));
+    }
+
+    private boolean isYoung(Sample sample) {
+        return Math.abs(clock.millis() - sample.ranAtMillis()) < retention.toMillis();
     }
 }

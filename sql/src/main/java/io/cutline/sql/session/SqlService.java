@@ -10,6 +10,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.sql.Session;
@@ -69,7 +70,7 @@ public final class SqlService implements Sessions {
                 scheduler,
                 clock,
                 new Compiler(catalog, engine.pool().child(MemoryUse.PLANS)),
-                new RecentQueries(scheduler),
+                new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
                 new Activity(scheduler::nanoTime),
                 Caller.UNRESTRICTED);
     }
@@ -83,13 +84,24 @@ public final class SqlService implements Sessions {
         return host.activity();
     }
 
-    public RecentQueries.Samples recentQueries() {
-        return host.recent().samples();
+    public RecentQueries recentQueries() {
+        return host.recent();
     }
 
-    /** Runs a {@link QueryReplay}, and says how many queries were answered. */
-    public int rehearse(List<RecentQueries.Sample> samples, Duration limit) {
-        return new QueryReplay(host, samples, limit).run();
+    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. */
+    public int replay(Duration limit) {
+        // Replayed queries are not noted, or they would never grow old.
+        Host unnoted = new Host(
+                host.catalog(),
+                host.cuts(),
+                host.engine(),
+                host.scheduler(),
+                host.clock(),
+                host.compiler(),
+                new RecentQueries(host.clock(), Duration.ZERO),
+                new Activity(host.scheduler()::nanoTime),
+                host.caller());
+        return new QueryReplay(unnoted, host.recent().samples(), limit).run();
     }
 
     /** Plans some queries over an imaginary index, so that no client waits for the planner to load. */

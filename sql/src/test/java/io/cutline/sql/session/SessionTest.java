@@ -79,25 +79,43 @@ class SessionTest {
     }
 
     @Test
-    void anotherNodeRehearsesRecentQueriesAndSkipsThoseThatFail() {
+    void anotherNodeReplaysRecentQueriesAndSkipsThoseThatFail() {
         run("SELECT 1; SELECT count(*) FROM orders WHERE buyer_id = 7; SELECT count(*) FROM buyers");
         run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
         session.execute(session.prepare("SELECT 1 FROM orders WHERE status = $1", List.of()), List.of("open"))
                 .close();
         var codec = QueryReplay.RECENT.reply();
-        List<RecentQueries.Sample> samples =
-                codec.decode(codec.encode(service.recentQueries())).all();
-        assertThat(samples).hasSize(3);
+        RecentQueries.Samples samples =
+                codec.decode(codec.encode(service.recentQueries().samples()));
+        assertThat(samples.all()).hasSize(3);
 
         FakeNode returning = new FakeNode();
         returning.drop("buyers");
-        assertThat(returning.service().rehearse(samples, Duration.ofHours(1))).isPositive();
+        SqlService its = returning.service();
+        its.recentQueries().adopt(samples);
+        assertThat(its.replay(Duration.ofHours(1))).isPositive();
         assertThat(returning.queries.stream()
                         .map(query -> query.params().getFirst().value().toString())
                         .distinct())
                 .containsExactlyInAnyOrder("7", "open");
         assertThat(returning.holdsNothing()).isTrue();
-        assertThat(returning.service().rehearse(samples, Duration.ZERO)).isZero();
+        assertThat(its.replay(Duration.ZERO)).isZero();
+    }
+
+    @Test
+    void aFloodOfOneShapeLeavesTheOthersAndAllAreForgottenInADay() {
+        run("SELECT count(*) FROM buyers");
+        for (int i = 0; i < 100; i++) {
+            run(QUERY + " WHERE buyer_id = " + i);
+        }
+        RecentQueries.Samples samples = service.recentQueries().samples();
+        assertThat(samples.all()).hasSize(1 + 8);
+
+        node.now = node.now.plus(Duration.ofHours(23));
+        assertThat(service.replay(Duration.ofHours(1))).isEqualTo(101);
+        node.now = node.now.plus(Duration.ofHours(2));
+        service.recentQueries().adopt(samples);
+        assertThat(service.recentQueries().samples().all()).isEmpty();
     }
 
     @Test

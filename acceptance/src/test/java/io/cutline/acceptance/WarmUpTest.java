@@ -1,0 +1,34 @@
+package io.cutline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.harness.local.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class WarmUpTest {
+    private static final String QUERY = "SELECT count(*) FROM pets WHERE name <> $1";
+
+    @Test
+    void aLoneNodeReplaysItsOwnQueriesAndStartsWithoutThemIfTheyAreDamaged() throws IOException {
+        try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
+            cluster.rest(0).put("/pets", """
+                    {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
+                     "mappings": {"properties": {"name": {"type": "keyword"}}}}""").require();
+            cluster.rest(0).sql(QUERY, "Rex").require();
+            cluster.stop(0);
+            cluster.startNode(0);
+            assertThat(cluster.dir().resolve("n0.log")).content().contains("warmed up on");
+
+            cluster.stop(0);
+            Path file = Path.of(cluster.node(0).data(), "queries");
+            assertThat(Files.readAllBytes(file)).asString().contains("Rex");
+            Files.writeString(file, "something else");
+            cluster.startNode(0);
+            cluster.awaitGreen();
+            cluster.rest(0).sql(QUERY, "Rex").require();
+        }
+    }
+}
