@@ -39,6 +39,13 @@ class FaultCheckTest {
         assertThat(report).containsPattern("\n1 Exact +kept .*joins replayed");
     }
 
+    @Test
+    void aDeletedIndexStaysGoneAndNoStatementEndsANode() throws Exception {
+        String report = check("--no-timing --faults recreate-paused,recreate-cut-off,hungry-query", 0);
+        assertThat(report).containsPattern("\nIndices and mappings +kept .*reads after a deletion");
+        assertThat(report).containsPattern("\n8 Independent shards +kept .*hungry statements");
+    }
+
     @ParameterizedTest
     @EnabledIfSystemProperty(named = "cutline.check.planted", matches = "true")
     @CsvSource(

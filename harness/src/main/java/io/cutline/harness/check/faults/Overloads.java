@@ -5,16 +5,8 @@ import io.cutline.harness.check.seen.Notebook;
 import io.cutline.harness.check.seen.Promise;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.harness.local.Rig;
-import io.cutline.tools.client.Json;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The stories of promise 9. The usual clients go on beside each, and the judge looks at what they got. */
@@ -23,15 +15,6 @@ record Overloads(Rig rig, Notebook notebook, Duration length) {
     private static final Duration AFTERMATH = Duration.ofSeconds(10);
 
     private static final Duration RECOVERY_PATIENCE = Duration.ofMinutes(2);
-    private static final int STALLED_CLIENTS = 300;
-    private static final int ONE_IN_IS_HTTP = 4;
-    private static final int ROWS_READ = 100;
-
-    /** Each is larger than a socket's buffers. The second keeps a hash table while it waits, and the third all its rows. */
-    private static final List<String> LONG_ANSWERS = List.of(
-            "SELECT * FROM orders",
-            "SELECT * FROM orders o JOIN suppliers s ON o.domain = s.domain",
-            "SELECT * FROM orders ORDER BY amount_cents");
 
     void floodWithQueries() {
         List<Integer> all = IntStream.range(0, cluster().nodes().size()).boxed().toList();
@@ -68,64 +51,9 @@ record Overloads(Rig rig, Notebook notebook, Duration length) {
         }
     }
 
-    /** They come one at a time, so that they are no flood, and for no longer than they then stay. Any may be refused. */
     void stallClients(int node) {
-        List<Runnable> hangUps = new ArrayList<>();
-        long from = notebook.now();
-        int tried = 0;
-        for (; tried < STALLED_CLIENTS && notebook.now() < from + length.toNanos(); tried++) {
-            String sql = LONG_ANSWERS.get(tried % LONG_ANSWERS.size());
-            if (tried % ONE_IN_IS_HTTP == 0) {
-                stallOverHttp(node, sql, hangUps);
-            } else {
-                stallCursor(node, sql, hangUps);
-            }
-        }
-        long stalled = notebook.now();
-        System.out.printf("%10s  %d clients have asked for a long answer, and read no more of it%n", "", tried);
-        notebook.sleep(length.dividedBy(2));
-        notebook.add(new Event.StalledClients(from, stalled, notebook.now()));
-        hangUps.forEach(Runnable::run);
+        new StalledClients(cluster().node(node), node, notebook).stayFor(length);
         requireRunning();
-    }
-
-    private void stallOverHttp(int node, String sql, List<Runnable> hangUps) {
-        try {
-            var answer = cluster().rest(node).withTimeout(Flood.PATIENCE).stream(
-                    "/_sql", Json.write(Map.of("query", sql, "cache", false)));
-            hangUps.add(() -> {
-                try {
-                    answer.close();
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
-        } catch (UncheckedIOException _) {
-            // What matters is how the other clients fare.
-        }
-    }
-
-    private void stallCursor(int node, String sql, List<Runnable> hangUps) {
-        try {
-            Connection connection = cluster().connect(node);
-            hangUps.add(() -> abort(connection));
-            connection.setNetworkTimeout(Runnable::run, (int) Flood.PATIENCE.toMillis());
-            Statement statement = connection.createStatement();
-            statement.execute("SET cutline.cache = off");
-            connection.setAutoCommit(false);
-            statement.setFetchSize(ROWS_READ);
-            statement.executeQuery(sql);
-        } catch (SQLException _) {
-            // As above.
-        }
-    }
-
-    private static void abort(Connection connection) {
-        try {
-            connection.abort(Runnable::run);
-        } catch (SQLException e) {
-            throw new IllegalStateException(e);
-        }
     }
 
     private void note(Event.Flood flood) {

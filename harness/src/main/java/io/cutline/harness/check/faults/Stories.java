@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -31,6 +32,7 @@ final class Stories {
     private static final List<Duration> CLOCK_STEPS =
             List.of(Duration.ofSeconds(-2), Duration.ofHours(1), Duration.ofDays(-1), Duration.ofSeconds(3));
     private static final Duration MOMENT = Duration.ofMillis(200);
+    private static final Duration TIME_TO_RECREATE = Duration.ofSeconds(20);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Rig rig;
@@ -164,8 +166,10 @@ final class Stories {
                 .filter(node -> !away.contains(node))
                 .toList();
         rest.forEach(node -> away.forEach(other -> both(node, other, new Condition.Cut())));
-        recreation.run(away, rest.getFirst(), _ -> {
+        recreation.run(away, rest.getFirst(), recreated -> {
+            long from = notebook.now();
             notebook.sleep(length);
+            awaitRecreation(recreated, from);
             rig.links().heal();
         });
     }
@@ -175,13 +179,18 @@ final class Stories {
         var recreation = new Recreation(cluster, notebook);
         cluster.pause(victim);
         recreation.run(List.of(victim), others(victim).getFirst(), recreated -> {
-            long end = notebook.now() + length.toNanos();
-            do {
-                notebook.sleep(MOMENT);
-            } while (!recreated.isDone() && notebook.now() < end);
-            notebook.sleep(MOMENT);
+            awaitRecreation(recreated, notebook.now());
             cluster.resume(victim);
         });
+    }
+
+    /** A node that came back before the index was made again would show nothing, so a short fault is drawn out. */
+    private void awaitRecreation(Future<Void> recreated, long from) {
+        long end = from + Math.max(length.toNanos(), TIME_TO_RECREATE.toNanos());
+        do {
+            notebook.sleep(MOMENT);
+        } while (!recreated.isDone() && notebook.now() < end);
+        notebook.sleep(MOMENT);
     }
 
     /** The restart at the end makes the node find what its background pass has not, before the next fault comes. */

@@ -42,11 +42,17 @@ record OverloadRules(Events events, Findings findings) {
             Predicate<Span> after = sentWithin(flood.to() + SETTLING, flood.to() + 2 * SETTLING);
             unharmed("5 s after the " + name, after, after);
         });
-        events.all(Event.StalledClients.class)
-                .forEach(spell -> unharmed(
-                        "beside stalled clients at " + Span.seconds(spell.from()),
-                        sentWithin(spell.from(), spell.to()),
-                        sentWithin(spell.stalled(), spell.to())));
+        events.all(Event.StalledClients.class).forEach(this::stalledClients);
+    }
+
+    private void stalledClients(Event.StalledClients spell) {
+        String when = "beside stalled clients at " + Span.seconds(spell.from());
+        unharmed(when, sentWithin(spell.from(), spell.to()), sentWithin(spell.stalled(), spell.to()));
+        noFailure(when + ", a large query", requests(spell.beside()));
+        asFast(
+                when + ", a large query: p50",
+                percentile(spell.beside().stream().map(Event.Reply::span), 50),
+                percentile(spell.before().stream().map(Event.Reply::span), 50));
     }
 
     /** The rate is that of the second half, when queues have had time to grow. */
@@ -70,11 +76,7 @@ record OverloadRules(Events events, Findings findings) {
                 p99 <= PROMPT_MILLIS,
                 "%s: %,d of %,d refused; p99 of the time to an answer or a refusal %,d ms"
                         .formatted(name, refused, flood.replies().size(), p99));
-        noFailure(
-                name,
-                flood.replies().stream()
-                        .map(reply -> new Request(reply.span(), reply.failure()))
-                        .toList());
+        noFailure(name, requests(flood.replies()));
     }
 
     private void usualClients(String name, Event.Flood flood) {
@@ -123,12 +125,17 @@ record OverloadRules(Events events, Findings findings) {
     }
 
     private void asFast(String what, List<Span> all, Predicate<Span> timed) {
-        long healthy = percentile(all.stream().filter(events::isHealthy), 90);
-        long p90 = percentile(all.stream().filter(timed), 90);
+        asFast(
+                what + ": p90",
+                percentile(all.stream().filter(timed), 90),
+                percentile(all.stream().filter(events::isHealthy), 90));
+    }
+
+    private void asFast(String what, long millis, long healthyMillis) {
         check(
                 "spells as fast as before",
-                p90 <= 2 * healthy + SLACK_MILLIS,
-                "%s: p90 %,d ms, and %,d while healthy".formatted(what, p90, healthy));
+                millis <= 2 * healthyMillis + SLACK_MILLIS,
+                "%s %,d ms, and %,d while healthy".formatted(what, millis, healthyMillis));
     }
 
     private void noFailure(String when, List<Request> requests) {
@@ -153,6 +160,12 @@ record OverloadRules(Events events, Findings findings) {
     private void check(String unit, boolean kept, String line) {
         findings.measured(kept ? line : line + " (BROKEN)");
         findings.check(Promise.NO_COLLAPSE, unit, kept, () -> line);
+    }
+
+    private static List<Request> requests(List<Event.Reply> replies) {
+        return replies.stream()
+                .map(reply -> new Request(reply.span(), reply.failure()))
+                .toList();
     }
 
     private Stream<Request> joins() {

@@ -147,8 +147,12 @@ public sealed interface Event {
      */
     record Reply(Span span, double served, Optional<String> failure) {}
 
-    /** @param stalled when the last of them had stopped reading its answer */
-    record StalledClients(long from, long stalled, long to) implements Event {}
+    /**
+     * @param stalled when the last of them had stopped reading its answer
+     * @param before runs of a query that needs much memory, on their node, before they came
+     * @param beside runs of the same query after they had all come
+     */
+    record StalledClients(long from, long stalled, long to, List<Reply> before, List<Reply> beside) implements Event {}
 
     /** The reply to a query that needs a shard of which no copy is up. */
     record LostShardQuery(Span span, String index, int status, String body) implements Event {}

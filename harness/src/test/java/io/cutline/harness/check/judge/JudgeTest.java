@@ -71,7 +71,7 @@ class JudgeTest {
             new Event.Uncovered(span(20_100), 300, "the cut was made during the fault"),
             flood(70, 4_000, Optional.empty()),
             new Event.Fault(new Period("flood", OptionalInt.empty(), nanos(50_000), nanos(80_000))),
-            new Event.StalledClients(nanos(70_000), nanos(72_000), nanos(80_000)),
+            stalledClients(120, Optional.empty()),
             join(51_000, 1_000, 5_000),
             new Event.FailedRead(span(51_000), Mode.REFRESH, "53000 a probe may be refused"),
             new Event.Bulk(span(51_000), 100, true),
@@ -153,6 +153,8 @@ class JudgeTest {
                         Promise.NO_COLLAPSE,
                         "stalled clients take all the memory",
                         new Event.Join(span(71_000), 0, Optional.of("53200 no memory"))),
+                lie(Promise.NO_COLLAPSE, "they slow a large query", stalledClients(121, Optional.empty())),
+                lie(Promise.NO_COLLAPSE, "they fail a large query", stalledClients(10, Optional.of("no memory"))),
                 lie(Promise.NO_COLLAPSE, "stalled clients slow others", join(73_000, 101, 100)),
                 lie(Promise.REPEATABLE_READ, "40001 while healthy", new Event.Uncovered(span(3_000), 300, "no")),
                 lie(Promise.NO_STALE_VOICE, "doubtful copies answer", get(21_500, A2, 2, false)),
@@ -240,6 +242,16 @@ class JudgeTest {
                 nanos(52_000),
                 Stream.concat(Collections.nCopies(answeredInSecondHalf, answer).stream(), Stream.of(other, other))
                         .toList());
+    }
+
+    /** The large query took 10 ms before they came. */
+    private static Event stalledClients(long largeQueryMillis, Optional<String> failure) {
+        return new Event.StalledClients(
+                nanos(70_000),
+                nanos(72_000),
+                nanos(80_000),
+                List.of(new Event.Reply(span(69_000), 1, Optional.empty())),
+                List.of(new Event.Reply(new Span(0, 0, nanos(largeQueryMillis)), 1, failure)));
     }
 
     private static Event join(long at, long millis, long ageMillis) {
