@@ -46,6 +46,9 @@ public final class Documents {
     /** Bulks that come to this node together go to a group's leader as one request, with one id. */
     private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
+    /** By the index's name. */
+    private final Map<String, WriteWindow> windows = new ConcurrentHashMap<>();
+
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
         this(transport, scheduler, health, catalog, Tree.DEFAULT);
     }
@@ -54,8 +57,24 @@ public final class Documents {
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler));
-        // A batcher that is forgotten still sends what it has.
-        scheduler.repeat(FORGET_EVERY, calls::clear);
+        scheduler.repeat(FORGET_EVERY, this::forgetUnused);
+    }
+
+    /** Indices and groups come and go. A batcher or a window that is forgotten still sees its own writes to the end. */
+    private void forgetUnused() {
+        calls.clear();
+        windows.values().removeIf(WriteWindow::isIdle);
+    }
+
+    /** Throws OVERLOADED if writes to this index already wait too long. Cheap, so that a bulk is refused before it is parsed. */
+    public void requireRoom(String index) {
+        WriteWindow window = windows.get(index);
+        if (window != null && !window.admits()) {
+            throw ErrorCode.OVERLOADED.error(
+                    "writes to [",
+                    index,
+                    "] arrive faster than they can be saved; nothing was applied, try again shortly");
+        }
     }
 
     /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
@@ -91,10 +110,15 @@ public final class Documents {
             byGroup.computeIfAbsent(index.groupOf(shard).id(), _ -> new ArrayList<>())
                     .add(new Routed(i, shard, writes.get(i)));
         }
-        return forEachGroup(
-                        index, group -> sendFrom(0, index, group, byGroup.getOrDefault(group.id(), List.of()), results))
+        WriteWindow window = windows.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
+        window.bulkBegan();
+        Bulk bulk = new Bulk(index, window, results);
+        return forEachGroup(index, group -> sendFrom(0, bulk, group, byGroup.getOrDefault(group.id(), List.of())))
+                .whenComplete((_, _) -> window.bulkEnded())
                 .thenApply(_ -> Arrays.asList(results));
     }
+
+    private record Bulk(IndexInfo index, WriteWindow window, WriteResult[] results) {}
 
     private record Routed(int position, int shard, Write write) {}
 
@@ -102,8 +126,7 @@ public final class Documents {
     private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
 
     /** Sends one entry's worth, and the rest when that is done. */
-    private CompletableFuture<Void> sendFrom(
-            int start, IndexInfo index, GroupInfo group, List<Routed> writes, WriteResult[] results) {
+    private CompletableFuture<Void> sendFrom(int start, Bulk bulk, GroupInfo group, List<Routed> writes) {
         if (start == writes.size()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -113,11 +136,15 @@ public final class Documents {
             bytes += WriteEntry.sizeOf(writes.get(end++).write());
         }
         List<Routed> chunk = writes.subList(start, end);
+        IndexInfo index = bulk.index();
+        WriteResult[] results = bulk.results();
+        WriteWindow.Sent sent = bulk.window().send(group.id(), bytes);
         return calls.computeIfAbsent(
                         new Destination(group.id(), index.epoch(), group.shardCount()),
                         _ -> new Batcher<>(context.scheduler(), MOST_WAIT_FOR_CALL, this::sendTogether))
                 .add(new Chunk(index, group, chunk), bytes)
                 .handle((written, failure) -> {
+                    sent.ended(failure == null);
                     if (failure != null) {
                         CutlineException coded = CutlineException.of(failure);
                         WriteResult failed = new WriteResult.Failed(coded.code(), coded.getMessage());
@@ -129,7 +156,7 @@ public final class Documents {
                     }
                     return start + chunk.size();
                 })
-                .thenCompose(next -> sendFrom(next, index, group, writes, results));
+                .thenCompose(next -> sendFrom(next, bulk, group, writes));
     }
 
     /** Gives each chunk's results, in the order of its writes. */

@@ -14,7 +14,7 @@ final class Calls {
 
     public sealed interface AppendReply {
         @Tag(0)
-        record Answered(byte[] message) implements AppendReply {}
+        record Answered(byte[] message, long appliedIndex) implements AppendReply {}
 
         @Tag(1)
         record Refused(RecoveryGate.Refusal refusal) implements AppendReply {}

@@ -45,7 +45,8 @@ final class Inbox {
             appendedNanos = System.nanoTime();
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             return new Calls.AppendReply.Answered(
-                    synced(run.get().server().appendEntriesAsync(request)).toByteArray());
+                    synced(run.get().server().appendEntriesAsync(request)).toByteArray(),
+                    run.get().appliedIndex());
         });
     }
 

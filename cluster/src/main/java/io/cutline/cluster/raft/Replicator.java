@@ -34,6 +34,9 @@ final class Replicator extends LogAppenderBase {
     /** How long news of a commit waits for an entry to travel with. Cuts lag by several times as much. */
     private static final long COMMIT_LINGER_MILLIS = 50;
 
+    /** How often a follower that has enough to apply is asked how far it has come. */
+    private static final long BACKLOG_POLL_MILLIS = 20;
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
     /** Below any commit index, so that the next append is due as soon as news of a commit would be. */
     private static final long UNTOLD = -2;
@@ -42,6 +45,7 @@ final class Replicator extends LogAppenderBase {
     private final SnapshotSender snapshots;
     private final FollowerInfo follower;
     private final ReplicationLimit replicationLimit;
+    private final ApplyBacklog backlog = new ApplyBacklog();
     private final String node;
     private final long term;
     private volatile long contactNanos = System.nanoTime();
@@ -108,9 +112,12 @@ final class Replicator extends LogAppenderBase {
     private void step() throws IOException, InterruptedException {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
         long end = replicationLimit.end();
-        long waitMillis = next < end ? 0 : millisUntilHeartbeat();
+        boolean behind = backlog.isFull(toldCommit);
+        long waitMillis = behind
+                ? BACKLOG_POLL_MILLIS - follower.getLastRpcSendTime().elapsedTimeMs()
+                : next < end ? 0 : millisUntilHeartbeat();
         if (waitMillis > 0) {
-            boolean heldBack = next < getRaftLog().getNextIndex();
+            boolean heldBack = !behind && next < getRaftLog().getNextIndex();
             getEventAwaitForSignal().await(heldBack ? 1 : waitMillis, TimeUnit.MILLISECONDS);
             return;
         }
@@ -118,7 +125,7 @@ final class Replicator extends LogAppenderBase {
         if (next >= getRaftLog().getStartIndex() && (next == 0 || previous.isPresent())) {
             // Entries go only to a follower that is known to be there, and to be at this place.
             boolean ready = isInTouch(wiring.settings().electionTimeout()) && follower.getMatchIndex() >= next - 1;
-            exchange(next, previous, ready ? read(next, end) : List.of());
+            exchange(next, previous, ready && !behind ? read(next, end) : List.of());
         } else {
             sendSnapshot();
         }
@@ -163,7 +170,15 @@ final class Replicator extends LogAppenderBase {
         long last = next - 1 + entries.size();
         long commit = Math.min(getRaftLog().getLastCommittedIndex(), last);
         switch (await(send(Calls.APPEND, previous, entries, commit, APPEND_TIMEOUT))) {
-            case Calls.AppendReply.Answered(byte[] message) -> {
+            case Calls.AppendReply.Answered(byte[] message, long appliedIndex) -> {
+                if (!entries.isEmpty()) {
+                    backlog.sent(
+                            last,
+                            entries.stream()
+                                    .mapToLong(LogEntryProto::getSerializedSize)
+                                    .sum());
+                }
+                backlog.applied(appliedIndex);
                 toldCommit = commit;
                 recovering = false;
                 handle(AppendEntriesReplyProto.parseFrom(message), next, last);
@@ -171,6 +186,7 @@ final class Replicator extends LogAppenderBase {
             case Calls.AppendReply.Refused(RecoveryGate.Refusal refusal) -> {
                 // Whatever it acknowledged may be gone. This is the only way to make Ratis forget it.
                 follower.setSnapshotIndex(-1);
+                backlog.forget();
                 follower.setNextIndex(getRaftLog().getNextIndex());
                 wiring.admissions().refused(node, term, refusal);
                 toldCommit = UNTOLD;
@@ -190,6 +206,7 @@ final class Replicator extends LogAppenderBase {
                 }
             }
             case INCONSISTENCY -> {
+                backlog.forget();
                 long earlier = Math.min(reply.getNextIndex(), next - stepBack);
                 follower.setNextIndex(Math.max(earlier, reply.getFollowerCommit() + 1));
                 stepBack = Math.min(2 * stepBack, Integer.MAX_VALUE);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,27 @@ class ReplicationTest {
             group.write(1, EntryChunk.MAX_BYTES - 1);
             group.write(1, EntryChunk.MAX_BYTES);
             group.assertWhole();
+        }
+    }
+
+    @Test
+    void aFollowerThatDoesNotApplyIsSentLittleMoreAndHoldsUpNobody() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            long term = group.leader("a").term();
+            AtomicLong sentBytes = new AtomicLong();
+            group.beforeAppendTo = (node, entries) -> {
+                if (node.equals("c")) {
+                    entries.forEach(entry -> sentBytes.addAndGet(entry.getSerializedSize()));
+                }
+            };
+            ListMachine stuck = group.node("c").machine;
+            synchronized (stuck) {
+                group.write(20, 1 << 20);
+                throughout().until(() -> sentBytes.get() < 2 * ApplyBacklog.MOST_BYTES);
+            }
+            group.assertWhole();
+            assertThat(group.leader().term()).isEqualTo(term);
         }
     }
 

@@ -25,6 +25,9 @@ import java.util.concurrent.CompletionException;
 
 /** {@code _bulk}. Each index gets its writes in one call, and the calls run side by side. */
 public final class BulkEndpoint {
+    /** A bulk this small is taken in a flood too, like a single write: refusing it would cost nearly as much. */
+    private static final int LIGHT_BYTES = 1 << 10;
+
     private final Documents documents;
     private final CutService cuts;
 
@@ -41,6 +44,9 @@ public final class BulkEndpoint {
     private Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
+        if (request.body().length > LIGHT_BYTES) {
+            BulkParser.firstIndex(request.body(), request.segment("index")).ifPresent(documents::requireRoom);
+        }
         List<BulkItem> items = BulkParser.parse(request.body(), request.segment("index"), request.memory());
         Map<String, Part> parts = new LinkedHashMap<>();
         boolean anyInvalid = false;

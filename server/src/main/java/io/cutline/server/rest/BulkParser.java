@@ -51,6 +51,17 @@ final class BulkParser {
         return items;
     }
 
+    /** The index of the first item, at the cost of that item alone. Empty if it is faulty. */
+    static Optional<String> firstIndex(byte[] body, String defaultIndex) {
+        BulkParser parser = new BulkParser(body, defaultIndex);
+        while (parser.nextLine()) {
+            if (!parser.lineIsBlank()) {
+                return parser.item() instanceof BulkItem.Valid valid ? Optional.of(valid.index()) : Optional.empty();
+            }
+        }
+        return Optional.empty();
+    }
+
     private BulkItem item() {
         try (JsonParser line = Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;

@@ -1,0 +1,152 @@
+package io.cutline.cluster.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
+import io.cutline.shard.Version;
+import io.cutline.shard.Write;
+import io.cutline.shard.WriteResult;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bulks arrive in an open loop, in simulated time, for two groups whose leaders each apply so many writes a second. */
+class WriteFloodTest {
+    private static final int BULK = 20;
+    private static final byte[] SOURCE = new byte[2500];
+    private static final int WRITES_PER_SECOND_OF_A_GROUP = 2000;
+    private static final int HIGHEST_BULK_RATE = 2 * WRITES_PER_SECOND_OF_A_GROUP / BULK;
+    private static final WriteResult SAVED = new WriteResult.Applied(WriteResult.Effect.CREATED, new Version(0, 1, 1));
+    private static final IndexInfo INDEX = new IndexInfo(
+            "i",
+            new UUID(0, 0),
+            0,
+            true,
+            new IndexSettings(2, 0, 1),
+            Mapping.EMPTY,
+            IntStream.range(0, 2)
+                    .mapToObj(i -> new GroupInfo(new UUID(1, i), i, 1, List.of("n" + i), List.of("n" + i)))
+                    .toList());
+
+    private final Simulation sim = new Simulation(1);
+    private final Map<String, Long> busyUntilNanos = new HashMap<>();
+    private SimNode door;
+    private Documents documents;
+
+    private static final class Tally {
+        final List<Duration> waits = new ArrayList<>();
+        int refused;
+
+        long answeredWithin(Duration limit) {
+            return waits.stream().filter(wait -> wait.compareTo(limit) <= 0).count();
+        }
+    }
+
+    @BeforeEach
+    void start() {
+        for (String name : List.of("n0", "n1")) {
+            SimNode node = sim.start(name);
+            new PeerHealth(node, node).watch("door");
+            node.serve(
+                    GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(new GroupCalls.Leading.Yes(1, 0)));
+            node.serve(GroupCalls.REQUEST, (_, request) -> applyInTurn(node, request));
+        }
+        door = sim.start("door");
+        documents = new Documents(
+                door, door, new PeerHealth(door, door), new FixedCatalog(ClusterState.EMPTY.withIndex(INDEX)));
+    }
+
+    private CompletableFuture<GroupCalls.Reply> applyInTurn(SimNode node, GroupCalls.Request request) {
+        var apply = (GroupCalls.Operation.Apply) request.operation();
+        int writes = apply.shards().getFirst().writes().size();
+        long now = node.nanoTime();
+        long doneNanos = Math.max(now, busyUntilNanos.getOrDefault(node.self(), now))
+                + writes * 1_000_000_000L / WRITES_PER_SECOND_OF_A_GROUP;
+        busyUntilNanos.put(node.self(), doneNanos);
+        var done = new GroupCalls.Reply.Done(new GroupCalls.Result.Written(Collections.nCopies(writes, SAVED)), 0);
+        CompletableFuture<GroupCalls.Reply> reply = new CompletableFuture<>();
+        node.schedule(Duration.ofNanos(doneNanos - now).plusMillis(10), () -> reply.complete(done));
+        return reply;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void inAFloodMostOfTheHighestRateIsAnsweredInTimeAndAfterwardsAllIsWell(int times) {
+        Tally flood = offer(times * HIGHEST_BULK_RATE, 20);
+        offer(HIGHEST_BULK_RATE / 2, 5);
+        Tally after = offer(HIGHEST_BULK_RATE / 2, 2);
+        sim.run(Duration.ofSeconds(1));
+
+        assertThat(flood.answeredWithin(Duration.ofSeconds(2))).isGreaterThan(20 * HIGHEST_BULK_RATE * 8 / 10);
+        assertThat(flood.waits.size() + flood.refused).isEqualTo(20 * times * HIGHEST_BULK_RATE);
+        assertThat(after.answeredWithin(Duration.ofMillis(100))).isEqualTo(HIGHEST_BULK_RATE);
+    }
+
+    @Test
+    void aBurstOnAnIdleNodeIsTakenWhole() {
+        Tally burst = new Tally();
+        for (int i = 0; i < HIGHEST_BULK_RATE; i++) {
+            send(burst);
+        }
+        sim.run(Duration.ofSeconds(2));
+        assertThat(burst.waits).hasSize(HIGHEST_BULK_RATE);
+    }
+
+    @Test
+    void aGroupThatHasStoppedGetsNoWritesToTheOthersRefused() {
+        offer(HIGHEST_BULK_RATE / 2, 2);
+        sim.node("n0").orElseThrow().pause();
+        offer(HIGHEST_BULK_RATE / 2, 5);
+        // A hiccup makes the other group answer late once.
+        SimNode other = sim.node("n1").orElseThrow();
+        busyUntilNanos.put("n1", other.nanoTime() + Duration.ofMillis(450).toNanos());
+        assertThat(offer(HIGHEST_BULK_RATE / 2, 5).refused).isZero();
+    }
+
+    private Tally offer(int bulksPerSecond, int seconds) {
+        Tally tally = new Tally();
+        for (int i = 0; i < bulksPerSecond * seconds; i++) {
+            send(tally);
+            sim.run(Duration.ofSeconds(1).dividedBy(bulksPerSecond));
+        }
+        return tally;
+    }
+
+    private void send(Tally tally) {
+        try {
+            documents.requireRoom(INDEX.name());
+        } catch (CutlineException refusal) {
+            assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
+            tally.refused++;
+            return;
+        }
+        long sentNanos = door.nanoTime();
+        List<Write> writes = IntStream.range(0, BULK)
+                .<Write>mapToObj(_ -> new Write.Create("id" + sim.random().nextLong(), SOURCE))
+                .toList();
+        documents.write(INDEX, writes).thenAccept(results -> {
+            if (results.stream().allMatch(SAVED::equals)) {
+                tally.waits.add(Duration.ofNanos(door.nanoTime() - sentNanos));
+            }
+        });
+    }
+}
