@@ -8,6 +8,8 @@ import io.cutline.cluster.data.WriteAdmission;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
+import io.cutline.cluster.health.Detours;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.net.NettyTransport;
@@ -16,8 +18,6 @@ import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
-import io.cutline.cluster.relay.Detours;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.MetadataBlob;
@@ -57,6 +57,7 @@ public final class ClusterNode implements AutoCloseable {
 
     private final MemoryPool memory = MemoryPool.of(NodeSettings.inForce());
     private final NettyTransport transport;
+    private final PeerHealth health;
     private final Detours detours;
     private final LuceneShardStore shardStore;
     private final Discovery discovery;
@@ -83,9 +84,10 @@ public final class ClusterNode implements AutoCloseable {
         transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
         shardStore = own(new LuceneShardStore(memory, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
-        PeerHealth health = new PeerHealth(transport, pings);
-        detours = new Detours(transport, pings, health, () -> catalog().state());
-        RaftHost raft = own(new RatisHost(transport, own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
+        health = new PeerHealth(transport, pings);
+        detours = new Detours(health.transport(), pings, health, () -> catalog().state());
+        RaftHost raft =
+                own(new RatisHost(health.transport(), own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
         catalog = new MetadataClient(
@@ -103,6 +105,7 @@ public final class ClusterNode implements AutoCloseable {
                 InstantSource.system()));
         documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);
+        catalog.listen(health::see);
         replicaManager = own(new ReplicaManager(
                 transport, health, catalog, folder, new NodeDuties(config.name(), discovery, catalog, metadata, data)));
         admin = own(new ClusterAdmin(
@@ -169,6 +172,10 @@ public final class ClusterNode implements AutoCloseable {
 
     public NettyTransport transport() {
         return transport;
+    }
+
+    public PeerHealth health() {
+        return health;
     }
 
     /** The transport for calls that must reach one particular node, even if the link to it is broken. */

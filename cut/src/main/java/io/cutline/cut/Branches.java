@@ -1,5 +1,7 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.health.Peer;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.StreamingCall;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
@@ -36,6 +38,7 @@ final class Branches {
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final PeerHealth health;
     private final Catalog catalog;
     private final Tree tree;
 
@@ -46,11 +49,13 @@ final class Branches {
     Branches(
             Transport transport,
             Scheduler scheduler,
+            PeerHealth health,
             Catalog catalog,
             Tree tree,
             StreamingCall.Handler<CutCalls.Question, CutCalls.Answers> relay) {
         this.transport = transport;
         this.scheduler = scheduler;
+        this.health = health;
         this.catalog = catalog;
         this.tree = tree;
 
@@ -95,9 +100,9 @@ final class Branches {
                 && links.get(node).isPrompt();
     }
 
+    /** Each change of route costs the rounds under way, so a node that was late is passed over for a while. */
     private boolean isFit(String node) {
-        return catalog.state().isUp(node)
-                && (!links.containsKey(node) || links.get(node).isFit());
+        return catalog.state().isUp(node) && health.peer(node).hasBeenWellFor(Peer.SETTLING);
     }
 
     void probe(List<String> nodes, CutCalls.Troubles troubles) {
@@ -107,12 +112,17 @@ final class Branches {
         List<Link> siblings = branches.stream()
                 .map(branch -> links.computeIfAbsent(branch.head(), _ -> new Link()))
                 .toList();
-        boolean anyIsPrompt = siblings.stream().anyMatch(Link::isPrompt);
+        // If no sibling is prompt the trouble is likely here, and no deputy would do better.
+        boolean judging = siblings.stream().anyMatch(Link::isPrompt)
+                && branches.stream().anyMatch(branch -> !branch.below().isEmpty());
         long bestNanos = siblings.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
-        siblings.forEach(link -> link.probing(now, anyIsPrompt));
 
         for (Tree.Branch branch : branches) {
             Link link = links.get(branch.head());
+            if (judging && link.isLate()) {
+                health.peer(branch.head()).unwell();
+            }
+            link.probing(now);
             long sent = scheduler.nanoTime();
             transport
                     .call(

@@ -2,6 +2,7 @@ package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
@@ -43,17 +44,19 @@ public final class CutService implements Cuts {
     public CutService(
             Transport transport,
             Scheduler scheduler,
+            PeerHealth health,
             Catalog catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
             LocalShards shards,
             RandomGenerator random) {
-        this(transport, scheduler, catalog, metadataBlob, timelines, shards, random, Tree.DEFAULT);
+        this(transport, scheduler, health, catalog, metadataBlob, timelines, shards, random, Tree.DEFAULT);
     }
 
     CutService(
             Transport transport,
             Scheduler scheduler,
+            PeerHealth health,
             Catalog catalog,
             MetadataBlob metadataBlob,
             Timelines timelines,
@@ -67,7 +70,7 @@ public final class CutService implements Cuts {
         this.timelines = timelines;
         this.board = new CutBoard(scheduler, catalog);
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, tree);
-        this.branches = new Branches(transport, scheduler, catalog, tree, this::relay);
+        this.branches = new Branches(transport, scheduler, health, catalog, tree, this::relay);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
         this.clock = random.nextLong();
     }

@@ -2,13 +2,10 @@ package io.cutline.cut;
 
 import java.time.Duration;
 
-/** What a node knows of one child in the tree: its clock, and whether it is fit to pass things on. */
+/** What a node knows of one child in the tree: its clock, and how promptly it gives readings of that. */
 final class Link {
     /** Counted in probes and not in time, so that a pause of this node is not blamed on its children. */
     private static final int LATE_PROBES = 10;
-
-    /** Each change of route costs the rounds under way, so a node that was late is passed over for this many probes. */
-    private static final int SHUNNED_PROBES = 200;
 
     private static final long PROMPT_NANOS = Duration.ofMillis(20).toNanos();
 
@@ -16,7 +13,6 @@ final class Link {
     private long probedNanos;
     private long roundTripNanos = Duration.ofSeconds(1).toNanos();
     private int probesSincePrompt;
-    private int shunnedProbesLeft;
 
     ClockSamples clock() {
         return clock;
@@ -30,12 +26,8 @@ final class Link {
         return roundTripNanos;
     }
 
-    /** If no sibling is prompt the trouble is likely here, and no deputy would do better. */
-    void probing(long nowNanos, boolean aSiblingIsPrompt) {
+    void probing(long nowNanos) {
         probedNanos = nowNanos;
-        shunnedProbesLeft = aSiblingIsPrompt && probesSincePrompt >= LATE_PROBES
-                ? SHUNNED_PROBES
-                : Math.max(0, shunnedProbesLeft - 1);
         probesSincePrompt = Math.min(probesSincePrompt + 1, LATE_PROBES);
     }
 
@@ -53,7 +45,7 @@ final class Link {
         return probesSincePrompt < LATE_PROBES / 2;
     }
 
-    boolean isFit() {
-        return shunnedProbesLeft == 0;
+    boolean isLate() {
+        return probesSincePrompt >= LATE_PROBES;
     }
 }

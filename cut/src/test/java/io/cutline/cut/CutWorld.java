@@ -3,10 +3,10 @@ package io.cutline.cut;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
+import io.cutline.cluster.health.Detours;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.relay.Detours;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
@@ -155,8 +155,9 @@ final class CutWorld {
                 logs().stream().filter(log -> log.members().contains(name)).toList();
         node.repeat(Duration.ofMillis(200), () -> own.forEach(log -> replaceLeaderIfItLags(name, health, log)));
         CutService service = new CutService(
-                new Detours(node, node, health, catalog(name)::state),
+                new Detours(health.transport(), node, health, catalog(name)::state),
                 node,
+                health,
                 catalog(name),
                 metadataBlob(metadataReplica),
                 timelines(local),

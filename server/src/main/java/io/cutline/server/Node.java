@@ -75,13 +75,14 @@ public final class Node implements AutoCloseable {
         cuts = new CutService(
                 cluster.detours(),
                 cutThread,
+                cluster.health(),
                 cluster.catalog(),
                 cluster.metadataBlob(),
                 cluster.data(),
                 cluster.data(),
                 new SecureRandom());
         var host = new QueryEngine.Host(
-                cluster.transport(),
+                cluster.health(),
                 queryThread,
                 cluster.catalog(),
                 cluster.data(),

@@ -131,6 +131,7 @@ public final class SimNode implements Scheduler, Transport {
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         count(node);
+        simulation.countCall(rpc.name());
         byte[] encoded = rpc.request().encode(request);
         Timer timer = schedule(timeout, () -> reply.completeExceptionally(new NoReply(node, "timed out")));
         reply.whenComplete((_, _) -> timer.cancel());

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +18,7 @@ public final class Simulation {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
     private final Map<String, SimNode> nodes = new HashMap<>();
+    private final Map<String, Long> callsByName = new TreeMap<>();
     private final RandomGenerator random;
     private final SimNetwork network;
     private long nowNanos;
@@ -33,6 +35,17 @@ public final class Simulation {
 
     public SimNetwork network() {
         return network;
+    }
+
+    /** How many calls of each kind all nodes have made since this was last asked. */
+    public Map<String, Long> takeCallCounts() {
+        Map<String, Long> counts = new TreeMap<>(callsByName);
+        callsByName.clear();
+        return counts;
+    }
+
+    void countCall(String name) {
+        callsByName.merge(name, 1L, Long::sum);
     }
 
     public long nowNanos() {

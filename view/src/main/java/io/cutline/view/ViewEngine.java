@@ -35,7 +35,7 @@ public final class ViewEngine implements Engine, AutoCloseable {
         this.plain = plain;
         this.host = host;
         this.settings = settings;
-        owners = new ViewOwners(host.catalog(), host.scheduler()::nanoTime, settings.owners());
+        owners = new ViewOwners(host.catalog(), host.health(), settings.owners());
         owner = new ViewOwner(plain, host.scheduler(), settings, meters);
         host.transport().serve(ViewRequest.ASK, (_, repeat) -> owner.answer(repeat));
         host.scheduler().repeat(SWEEP_PAUSE, () -> retain.accept(owner.sweep()));

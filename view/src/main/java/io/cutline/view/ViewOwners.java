@@ -1,33 +1,27 @@
 package io.cutline.view;
 
+import io.cutline.cluster.health.Peer;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.expr.value.Values;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 
 /**
  * Chooses a query's owner, from the few nodes that follow its largest index. Both choices are by rendezvous hashing, so a node's
  * coming or going moves few other nodes' answers. Coordinators that disagree only keep an answer twice. Thread-safe.
  */
 final class ViewOwners {
-    /** A node that returns is slow while it catches up and compiles, and the askers would wait for it. */
-    private static final long SETTLING_NANOS = Duration.ofSeconds(45).toNanos();
-
     private final Catalog catalog;
-    private final LongSupplier clock;
+    private final PeerHealth health;
     private final int most;
-    private final Map<String, Long> downNanos = new ConcurrentHashMap<>();
 
-    ViewOwners(Catalog catalog, LongSupplier clock, int most) {
+    ViewOwners(Catalog catalog, PeerHealth health, int most) {
         this.catalog = catalog;
-        this.clock = clock;
+        this.health = health;
         this.most = most;
     }
 
@@ -45,12 +39,9 @@ final class ViewOwners {
                 .min(byRank(bound.key().hashCode()));
     }
 
+    /** A node that returns is slow while it catches up and compiles, and the askers would wait for it. */
     private boolean isSettled(NodeInfo node) {
-        long now = clock.getAsLong();
-        if (!node.up() || node.draining()) {
-            downNanos.put(node.name(), now);
-        }
-        return now - downNanos.getOrDefault(node.name(), now - SETTLING_NANOS) >= SETTLING_NANOS;
+        return !node.draining() && health.peer(node.name()).hasBeenWellFor(Peer.PROBATION);
     }
 
     private static Comparator<String> byRank(int hash) {

@@ -3,15 +3,16 @@ package io.cutline.view;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
+import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.exchange.RemoteWork;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
 /** One query with the cache on. It takes a whole answer from the owner, or else runs in the ordinary way and is noted. */
@@ -25,14 +26,13 @@ final class ViewRun implements Execution {
     /** That time may be from a cold start or an overload long ago. */
     private static final Duration MOST_PATIENCE = Duration.ofMillis(300);
 
-    private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(10);
 
     private final ViewEngine engine;
     private final Engine.Query query;
 
-    /** Cancelled with the query. */
-    private final CompletableFuture<ViewRequest.Reply> reply = new CompletableFuture<>();
+    /** Completes if the query is cancelled before the owner has answered or been given up. */
+    private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
     private Optional<BoundQuery> bound = Optional.empty();
     private Execution plain;
@@ -112,32 +112,26 @@ final class ViewRun implements Execution {
      * One that is given up on may finish, for the next to ask. Only cancelling the query stops it.
      */
     private ViewRequest.Reply ask(String owner, ViewRequest repeat) {
-        watch(owner, Math.clamp(repeat.last().tookNanos() / 2, LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos()));
-        if (reply.state() == Future.State.SUCCESS) {
-            return reply.resultNow();
-        }
-        CompletableFuture<ViewRequest.Reply> call =
-                engine.host.transport().call(owner, ViewRequest.ASK, repeat, CALL_TIMEOUT);
-        call.whenComplete((given, error) -> reply.complete(
-                error == null
-                        ? given
-                        : new ViewRequest.Declined(CutlineException.of(error).getMessage())));
-        try {
-            return reply.join();
-        } catch (CancellationException _) {
-            call.cancel(false);
-            return new ViewRequest.Declined("the query was cancelled");
-        }
-    }
-
-    private void watch(String owner, long patienceNanos) {
-        if (reply.isDone()) {
-            return;
-        }
-        if (engine.plain.silenceOf(owner).toNanos() > patienceNanos) {
-            reply.complete(new ViewRequest.Declined("it is not answering"));
-        } else {
-            engine.host.scheduler().schedule(WATCH_PAUSE, () -> watch(owner, patienceNanos));
+        Duration patience = Duration.ofNanos(
+                Math.clamp(repeat.last().tookNanos() / 2, LEAST_PATIENCE.toNanos(), MOST_PATIENCE.toNanos()));
+        RemoteWork<ViewRequest.Reply> work = (node, _) -> {
+            var call = engine.host.transport().call(node, ViewRequest.ASK, repeat, CALL_TIMEOUT);
+            cancellation.thenRun(() -> call.cancel(false));
+            return call.copy();
+        };
+        var route = new RemoteWork.Route(List.of(owner), patience, patience);
+        try (Memory memory = engine.plain.newAccount();
+                var exchange = engine.plain.exchanges().open(work, route, RemoteWork.WHOLE, memory)) {
+            cancellation.thenRun(exchange::close);
+            return exchange.next()
+                    .join()
+                    .map(RemoteWork.Answer::reply)
+                    .orElseGet(() -> new ViewRequest.Declined(
+                            exchange.setbacks().stream().findFirst().orElse("it is not answering")));
+        } catch (CompletionException | CutlineException e) {
+            return new ViewRequest.Declined(CutlineException.of(e).getMessage());
+        } finally {
+            cancellation.cancel(false);
         }
     }
 
@@ -158,9 +152,7 @@ final class ViewRun implements Execution {
     @Override
     public synchronized void cancel(CutlineException reason) {
         cancelled = cancelled == null ? reason : cancelled;
-        if (!reply.isDone()) {
-            reply.cancel(false);
-        }
+        cancellation.complete(null);
         if (plain != null) {
             plain.cancel(reason);
         }

@@ -2,7 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Result;
-import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;

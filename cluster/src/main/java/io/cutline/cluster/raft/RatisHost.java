@@ -1,6 +1,6 @@
 package io.cutline.cluster.raft;
 
-import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
-import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.cluster.health.Peer;
+import io.cutline.cluster.health.PeerHealth;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -84,7 +85,7 @@ final class Takeover {
                 && ratis.standInPlaceOf(leader)) {
             LOG.info("Taking the lead of group {} from {}, which lags", wiring.group(), leader);
             health.blame(leader);
-            heedBacklogFromNanos = System.nanoTime() + PeerHealth.PROBATION.toNanos();
+            heedBacklogFromNanos = System.nanoTime() + Peer.PROBATION.toNanos();
         }
     }
 

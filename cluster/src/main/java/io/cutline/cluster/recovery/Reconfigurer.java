@@ -1,5 +1,6 @@
 package io.cutline.cluster.recovery;
 
+import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.ClusterState;
@@ -20,8 +21,6 @@ import org.slf4j.LoggerFactory;
 /** What a group's leader does for it: says that it has started, moves it to its target, and hands over to its preferred leader. */
 final class Reconfigurer {
     private static final Logger LOG = LoggerFactory.getLogger(Reconfigurer.class);
-    /** A node that has just come back is cold, and may be about to fail again. */
-    private static final Duration STEADY_BEFORE_LEADING = Duration.ofSeconds(5);
     /**
      * A hand-over stalls writes for a moment and voids the cuts around it, so one after another they starve the cuts. All
      * nodes make theirs together, at multiples of this by the wall clock. Clocks that disagree only spread them out.
@@ -51,7 +50,7 @@ final class Reconfigurer {
         RaftReplica.Status status = raft.status();
         try {
             if (status.role() != RaftReplica.Role.LEADER) {
-                postponeTransfer(STEADY_BEFORE_LEADING);
+                postponeTransfer(Peer.SETTLING);
             } else if (!lastChange.isDone()) {
                 // A change toward a target that was given up cannot be called back, and may yet alter the voters.
                 orders.rest(AFTER_FAILURE);
@@ -159,11 +158,12 @@ final class Reconfigurer {
 
     private void yieldToPreferred(GroupInfo group, long term) throws InterruptedException {
         String preferred = group.target().getFirst();
-        if (!context.metadata().state().isUp(preferred)
-                || !context.health().isFitToLead(preferred, group.members())
-                || caughtUp(group, List.of(preferred), term, ReplicaReport::wouldLead)
-                        .isEmpty()) {
-            postponeTransfer(STEADY_BEFORE_LEADING);
+        if (!context.metadata().state().isUp(preferred) || !context.health().isFitToLead(preferred, group.members())) {
+            orders.rest(AFTER_FAILURE);
+            return;
+        }
+        if (caughtUp(group, List.of(preferred), term, ReplicaReport::wouldLead).isEmpty()) {
+            postponeTransfer(Peer.SETTLING);
         }
         Duration untilRound =
                 TRANSFER_ROUND.minusMillis(Math.floorMod(System.currentTimeMillis(), TRANSFER_ROUND.toMillis()));
@@ -183,7 +183,7 @@ final class Reconfigurer {
                 .filter(node -> !node.equals(context.self())
                         && context.metadata().state().isUp(node))
                 .toList();
-        return context.cooldown().holds()
+        return context.health().isSettled()
                 && orders.await(context.peers().askPeers(others, group.id()), group)
                                 .size()
                         == others.size();

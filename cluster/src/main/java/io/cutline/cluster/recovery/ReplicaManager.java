@@ -1,8 +1,8 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.MetadataClient;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
@@ -34,13 +34,7 @@ public final class ReplicaManager implements AutoCloseable {
     private static final int REST_PER_WORK = 50;
 
     /** What the replicas of one node share. */
-    record Context(
-            String self,
-            MetadataClient metadata,
-            ReplicaCalls peers,
-            PeerHealth health,
-            Semaphore opening,
-            Cooldown cooldown) {}
+    record Context(String self, MetadataClient metadata, ReplicaCalls peers, PeerHealth health, Semaphore opening) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -67,12 +61,7 @@ public final class ReplicaManager implements AutoCloseable {
             Transport transport, PeerHealth health, MetadataClient metadata, DataFolder folder, Duties duties) {
         int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.context = new Context(
-                transport.self(),
-                metadata,
-                new ReplicaCalls(transport),
-                health,
-                new Semaphore(parallelOpens),
-                new Cooldown());
+                transport.self(), metadata, new ReplicaCalls(transport), health, new Semaphore(parallelOpens));
         this.folder = folder;
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());
@@ -80,7 +69,6 @@ public final class ReplicaManager implements AutoCloseable {
         transport.serve(
                 ReplicaCalls.FORCE,
                 (_, force) -> require(force.group()).force(force.survivors()).thenApply(_ -> Rpc.Empty.INSTANCE));
-        metadata.listen(context.cooldown()::see);
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(RECONCILE_EVERY, this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));

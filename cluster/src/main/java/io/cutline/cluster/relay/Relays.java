@@ -1,5 +1,6 @@
 package io.cutline.cluster.relay;
 
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.core.CutlineException;

@@ -3,10 +3,10 @@ package io.cutline.cluster.data;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;

@@ -2,10 +2,10 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;

@@ -2,9 +2,9 @@ package io.cutline.cluster.meta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.health.Detours;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.relay.Detours;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;

@@ -3,8 +3,8 @@ package io.cutline.cluster.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.net.NettyTransport;
-import io.cutline.cluster.relay.PeerHealth;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;

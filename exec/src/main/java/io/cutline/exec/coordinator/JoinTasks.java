@@ -4,19 +4,25 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import io.cutline.exec.exchange.Exchange;
+import io.cutline.exec.exchange.RemoteWork;
+import io.cutline.exec.exchange.RemoteWork.Answer;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
 import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.Traffic;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,6 +37,13 @@ final class JoinTasks {
     /** An export may take any number of chunks. */
     private static final int MOST_ANALYSIS_LINES = 2000;
 
+    /** A task may queue and run for as long as its query may, so it is probes that find a dead node. */
+    private static final Duration TIMEOUT = Duration.ofDays(1);
+    /** Longer than for a scan, since a task is much work to do twice, and nodes that run one collect much garbage. */
+    private static final Duration HEDGE_AFTER = Duration.ofMillis(400);
+
+    private static final Duration LOST_AFTER = Duration.ofSeconds(2);
+
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final QueryControl control;
@@ -38,11 +51,44 @@ final class JoinTasks {
     private final List<String> analysis = new CopyOnWriteArrayList<>();
     private volatile Execution.Stats stats = Execution.Stats.NONE;
 
-    /** One task, and the nodes to ask for it. */
-    private record Assignment(
-            String name, PartitionedJoin partitionedJoin, Pipeline.Shards shards, List<String> nodes, long mostBytes) {}
+    /** One task, as work for an exchange. */
+    private final class Assignment implements RemoteWork<JoinTask.Reply> {
+        private final String name;
+        private final PartitionedJoin join;
+        private final Pipeline.Shards shards;
+        private final List<String> nodes;
+        private final long mostBytes;
 
-    private record Chunk(Assignment assignment, JoinTaskCall call) {}
+        Assignment(String name, PartitionedJoin join, Pipeline.Shards shards, List<String> nodes, long mostBytes) {
+            this.name = name;
+            this.join = join;
+            this.shards = shards;
+            this.nodes = nodes;
+            this.mostBytes = mostBytes;
+        }
+
+        PhysicalPlan from(List<ShardCursor> cursors) {
+            return join.task(shards, join.isResumable() ? Optional.of(new Pipeline.Rest(cursors)) : Optional.empty());
+        }
+
+        @Override
+        public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
+            var task = new JoinTask(query, from(cursors), mostBytes);
+            return coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
+        }
+
+        @Override
+        public Optional<List<ShardCursor>> remaining(JoinTask.Reply reply) {
+            return reply.pages().map(_ -> reply.unread());
+        }
+
+        @Override
+        public long bytes(JoinTask.Reply reply) {
+            return reply.bytes();
+        }
+    }
+
+    private record Running(Assignment assignment, Exchange<Answer<JoinTask.Reply>> exchange) {}
 
     JoinTasks(Coordinator coordinator, Engine.Query query, QueryControl control, Runnable beforeWaiting) {
         this.coordinator = coordinator;
@@ -75,7 +121,7 @@ final class JoinTasks {
 
     private static List<String> holders(IndexInfo index) {
         return index.groups().stream()
-                .flatMap(group -> group.members().stream())
+                .flatMap(group -> group.readers().stream())
                 .distinct()
                 .toList();
     }
@@ -95,57 +141,64 @@ final class JoinTasks {
      */
     void run(PartitionedJoin partitionedJoin, Context context, Branch sink, Consumer<PhysicalPlan> runHere) {
         beforeWaiting.run();
-        Deque<Chunk> open = new ArrayDeque<>();
+        List<Running> all = new ArrayList<>();
         try {
-            plan(partitionedJoin)
-                    .forEach(assignment -> open.add(start(assignment, wholeInput(partitionedJoin), context)));
+            for (Assignment assignment : plan(partitionedJoin)) {
+                var route = new RemoteWork.Route(assignment.nodes, HEDGE_AFTER, LOST_AFTER);
+                var exchange =
+                        coordinator.exchanges().open(assignment, route, wholeInput(partitionedJoin), context.memory());
+                all.add(new Running(assignment, exchange));
+                exchange.start();
+            }
+            Deque<Running> open = new ArrayDeque<>(all);
             while (!open.isEmpty() && sink.wanted()) {
-                Chunk chunk = open.removeFirst();
-                try (JoinTaskCall call = chunk.call) {
-                    Optional<JoinTask.Reply> reply = control.await(call.result);
-                    note(chunk.assignment.name, call, reply);
-                    Optional<List<Packed>> pages = reply.flatMap(JoinTask.Reply::pages);
-                    if (pages.isPresent() && !reply.get().unread().isEmpty()) {
-                        open.add(start(
-                                chunk.assignment,
-                                Optional.of(new Pipeline.Rest(reply.get().unread())),
-                                context));
-                    }
-                    pages.ifPresentOrElse(
-                            some -> feed(some, context, sink),
-                            () -> runHere.accept(call.task().physicalPlan()));
+                Running task = open.removeFirst();
+                Optional<Answer<JoinTask.Reply>> chunk = control.await(task.exchange.next());
+                if (chunk.isPresent()) {
+                    note(task.assignment, chunk.get());
+                    feed(chunk.get().reply(), context, sink);
+                    open.add(task);
+                } else if (!task.exchange.unread().isEmpty()) {
+                    explain(
+                            task.assignment.name + ", meant for " + String.join(" or ", task.assignment.nodes)
+                                    + ", then here",
+                            List.of());
+                    runHere.accept(task.assignment.from(task.exchange.unread()));
                 }
             }
         } finally {
-            open.forEach(chunk -> chunk.call.close());
+            all.forEach(task -> close(task.exchange));
         }
     }
 
-    private static void feed(List<Packed> pages, Context context, Branch sink) {
-        try (Memory decoded = context.memory().part()) {
+    private void close(Exchange<?> exchange) {
+        exchange.close();
+        Traffic traffic = exchange.traffic();
+        coordinator.retries().increment((double) traffic.retries());
+        coordinator.hedges().increment((double) traffic.hedges());
+        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, traffic.retries(), traffic.hedges()));
+    }
+
+    private static void feed(JoinTask.Reply reply, Context context, Branch sink) {
+        List<Packed> pages = reply.pages().orElseThrow();
+        try (Memory held = context.memory().part();
+                Memory decoded = context.memory().part()) {
+            held.add(reply.bytes());
             for (int i = 0; i < pages.size() && sink.wanted(); i++) {
                 Scans.feed(pages.get(i), batch -> context.emit(batch, sink), decoded);
             }
         }
     }
 
-    private Optional<Pipeline.Extent> wholeInput(PartitionedJoin partitionedJoin) {
+    private List<ShardCursor> wholeInput(PartitionedJoin partitionedJoin) {
         if (!partitionedJoin.isResumable()) {
-            return Optional.empty();
+            return RemoteWork.WHOLE;
         }
         long[] seqNos =
                 query.cut().seqNos(query.indices().get(partitionedJoin.input().index()));
-        return Optional.of(new Pipeline.Rest(IntStream.range(0, seqNos.length)
+        return IntStream.range(0, seqNos.length)
                 .mapToObj(shard -> ShardCursor.start(shard, seqNos[shard]))
-                .toList()));
-    }
-
-    private Chunk start(Assignment assignment, Optional<Pipeline.Extent> rest, Context context) {
-        JoinTask task =
-                new JoinTask(query, assignment.partitionedJoin.task(assignment.shards, rest), assignment.mostBytes);
-        JoinTaskCall call = new JoinTaskCall(coordinator, task, assignment.nodes, context.memory());
-        call.start();
-        return new Chunk(assignment, call);
+                .toList();
     }
 
     /** Each task goes to a node of its own, and if possible to one that holds some of its shards. */
@@ -159,7 +212,7 @@ final class JoinTasks {
         List<Assignment> tasks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Pipeline.Shards range = new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
-            String node = index.groupOf((range.from() + range.to()) / 2).members().stream()
+            String node = index.groupOf((range.from() + range.to()) / 2).readers().stream()
                     .filter(free::contains)
                     .findFirst()
                     .orElse(free.getFirst());
@@ -171,16 +224,17 @@ final class JoinTasks {
         return tasks;
     }
 
-    private void note(String name, JoinTaskCall call, Optional<JoinTask.Reply> reply) {
-        coordinator.retries().increment(call.retries());
-        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, call.retries(), 0));
-        reply.ifPresent(some -> stats = stats.plus(some.stats()));
-        Optional<JoinTask.Reply> used = reply.filter(some -> some.pages().isPresent());
-        used.ifPresent(some -> stats = stats.plus(new Execution.Stats(0, Map.of(), some.bytes(), 0, 0, 0)));
+    private void note(Assignment assignment, Answer<JoinTask.Reply> chunk) {
+        JoinTask.Reply reply = chunk.reply();
+        stats = stats.plus(reply.stats()).plus(new Execution.Stats(0, Map.of(), reply.bytes(), 0, 0, 0));
+        List<String> tried = assignment.nodes.subList(0, assignment.nodes.indexOf(chunk.node()) + 1);
+        explain(assignment.name + ", on " + String.join(", then ", tried) + ":", reply.analysis());
+    }
+
+    private void explain(String heading, List<String> lines) {
         if (analysis.size() < MOST_ANALYSIS_LINES) {
-            analysis.add(
-                    name + ", on " + String.join(", then ", call.asked()) + (used.isEmpty() ? ", then here" : ":"));
-            used.ifPresent(some -> some.analysis().forEach(line -> analysis.add("    " + line)));
+            analysis.add(heading);
+            lines.forEach(line -> analysis.add("    " + line));
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 final class Pages implements AutoCloseable {
     private final Coordinator coordinator;
     private final QueryControl control;
-    private final Exchange exchange;
+    private final Exchange<Packed> exchange;
     /** The query's thread, while it is sending the first requests. */
     private volatile Thread starting = Thread.currentThread();
 
@@ -39,7 +39,7 @@ final class Pages implements AutoCloseable {
         return control.await(page);
     }
 
-    Exchange exchange() {
+    Exchange<Packed> exchange() {
         return exchange;
     }
 

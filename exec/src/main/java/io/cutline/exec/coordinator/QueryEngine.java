@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
@@ -27,7 +28,6 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +38,16 @@ import java.util.function.Supplier;
 public final class QueryEngine implements Engine, AutoCloseable {
     /** This node's place in the cluster. */
     public record Host(
-            Transport transport,
+            PeerHealth health,
             Scheduler scheduler,
             Catalog catalog,
             LocalShards shards,
             ShardStore store,
-            Path spillFolder) {}
+            Path spillFolder) {
+        public Transport transport() {
+            return health.transport();
+        }
+    }
 
     private final Coordinator coordinator;
     private final MemoryPool pool;
@@ -68,7 +72,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
         coordinator = new Coordinator(
                 host,
                 settings,
-                new ExchangeManager(host.transport(), host.scheduler(), host.catalog(), settings.branching()),
+                new ExchangeManager(host.health(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 big,
@@ -161,9 +165,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         }
     }
 
-    /** Pings a node, and says for how long it has been leaving pings unanswered. */
-    public Duration silenceOf(String node) {
-        return coordinator.exchanges().silenceOf(node);
+    public ExchangeManager exchanges() {
+        return coordinator.exchanges();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.exec.exchange.Exchange;
+import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
@@ -12,12 +13,12 @@ final class ScanReport {
     final Pipeline.Scan scan;
     final StageSplit split;
     final SentKeys keys;
-    private final Exchange exchange;
+    private final Exchange<Packed> exchange;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, Exchange exchange) {
+    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, Exchange<Packed> exchange) {
         this.scan = scan;
         this.split = split;
         this.keys = keys;

@@ -1,37 +1,44 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.cluster.health.Peer;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.exec.task.ScanReply;
-import io.cutline.exec.task.ScanRequest;
+import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
-/** One request to one node. It is open for as long as its parts' cursors are those that it was sent with. */
+/** A task under way. It is open for only as long as its splits' cursors are those that it was sent with. */
 final class Attempt {
     final String node;
-    final List<Split> parts;
-    final ScanRequest request;
+    final Peer peer;
+    final List<Split> splits;
+    final Stage.Task<?> task;
     final long sentNanos;
-    final CompletableFuture<ScanReply> reply;
+    /** Whether it is the only attempt at its splits so far. */
+    final boolean first;
+
+    private final List<ShardCursor> cursors;
     private Scheduler.Timer timer = () -> {};
     private boolean open = true;
     private long silentNanos;
 
-    Attempt(String node, List<Split> parts, ScanRequest request, long sentNanos, CompletableFuture<ScanReply> reply) {
+    Attempt(String node, Peer peer, List<Split> splits, List<ShardCursor> cursors, Stage.Task<?> task, long sentNanos) {
         this.node = node;
-        this.parts = parts;
-        this.request = request;
+        this.peer = peer;
+        this.splits = splits;
+        this.cursors = cursors;
+        this.task = task;
         this.sentNanos = sentNanos;
-        this.reply = reply;
-        parts.forEach(part -> part.attempts.add(this));
+        first = splits.getFirst().isIdle();
+        splits.forEach(split -> split.attempts.add(this));
+        peer.requestOpened();
     }
 
     boolean isOpen() {
         return open;
     }
 
-    boolean isToRelay() {
-        return parts.getFirst().isRange();
+    /** Whether its page would begin exactly where the last of each of its splits ended. */
+    boolean isCurrent() {
+        return cursors.equals(Split.cursorsInTurn(splits));
     }
 
     void watchBy(Scheduler.Timer next) {
@@ -42,21 +49,28 @@ final class Attempt {
      * How long the node has been silent while this one listened. It adds up the planned pauses between looks, not the
      * real ones, so that a coordinator which was itself paused blames nobody.
      */
-    long countSilence(long pauseNanos, long sinceLastWordNanos) {
-        silentNanos = Math.min(silentNanos + pauseNanos, sinceLastWordNanos);
+    long countSilence(long pauseNanos) {
+        silentNanos = Math.min(silentNanos + pauseNanos, peer.unansweredNanos());
         return silentNanos;
     }
 
-    /** The parts that no later request covers. */
+    /** The splits that no later attempt covers. */
     List<Split> unhedged() {
-        return parts.stream().filter(part -> part.attempts.getLast() == this).toList();
+        return splits.stream().filter(split -> split.attempts.getLast() == this).toList();
     }
 
-    /** From now on its reply is ignored. The worker is told to stop, if it has not. */
     void close() {
+        assert open;
         open = false;
         timer.cancel();
-        parts.forEach(part -> part.attempts.remove(this));
-        reply.cancel(false);
+        splits.forEach(split -> split.attempts.remove(this));
+        peer.requestClosed();
+    }
+
+    /** From now on its reply is ignored. The node is told to stop, if it has not. */
+    void abandon() {
+        close();
+        task.abandoned();
+        task.reply().cancel(false);
     }
 }

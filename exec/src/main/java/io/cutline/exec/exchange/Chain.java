@@ -13,32 +13,32 @@ import java.util.TreeMap;
  * An index's groups in an order in which neighbours share nodes, so that few nodes cover any stretch of it. By number,
  * neighbours share none.
  *
- * @param places of each group in that order
+ * @param places of each group in that order, by its first shard
  * @param nodes how many hold a replica
  */
-record Chain(List<GroupInfo> groups, List<Integer> places, int nodes) {
+record Chain(List<GroupInfo> groups, Map<Integer, Integer> places, int nodes) {
     static Chain of(List<GroupInfo> groups) {
         Map<String, List<Integer>> groupsByNode = new HashMap<>();
         for (int group = 0; group < groups.size(); group++) {
-            for (String node : groups.get(group).members()) {
+            for (String node : groups.get(group).readers()) {
                 groupsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(group);
             }
         }
-        Integer[] places = new Integer[groups.size()];
+        Map<Integer, Integer> places = new HashMap<>();
         BitSet placed = new BitSet();
         int group = 0;
-        for (int place = 0; place < places.length; place++) {
-            places[group] = place;
+        for (int place = 0; place < groups.size(); place++) {
+            places.put(groups.get(group).firstShard(), place);
             placed.set(group);
             group = closest(groups.get(group), groupsByNode, placed);
         }
-        return new Chain(groups, List.of(places), groupsByNode.size());
+        return new Chain(groups, places, groupsByNode.size());
     }
 
     /** Of those not yet placed, the group that shares most nodes with this one, or else the first. */
     private static int closest(GroupInfo last, Map<String, List<Integer>> groupsByNode, BitSet placed) {
         Map<Integer, Integer> shared = new TreeMap<>();
-        last.members().stream()
+        last.readers().stream()
                 .flatMap(node -> groupsByNode.get(node).stream())
                 .filter(group -> !placed.get(group))
                 .forEach(group -> shared.merge(group, 1, Integer::sum));

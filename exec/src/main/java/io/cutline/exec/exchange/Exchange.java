@@ -1,100 +1,141 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.health.Peer;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.Traffic;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
- * One scan, spread over the replicas of its shards. Any thread may call it.
+ * Has other nodes run one {@link Stage}, and gives its pages. All failover and hedging of query work is here. Any thread may
+ * call it.
  *
- * <p>Rows arrive exactly once by one rule: taking a page moves its shards' cursors, and closes every other request
- * that covers any of them. Whatever is then left without a request is asked for again, from its cursor.
+ * <p>Rows arrive exactly once by one rule: taking a page moves its splits' cursors, and closes every other attempt
+ * that covers any of them. Whatever is then left without an attempt is asked for again, from its cursors.
  *
- * <p>A scan of many groups is divided into ranges, and each range goes to a {@link Relay} that has a fan-out of its own.
+ * @param <P> a page
  */
-public final class Exchange implements AutoCloseable {
-    private static final int MOST_PAGES_AHEAD = 2;
+public final class Exchange<P> implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+    private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
     private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long SILENT_AFTER_NANOS = Duration.ofMillis(250).toNanos();
-    private static final long DEAD_AFTER_NANOS = Duration.ofMillis(3500).toNanos();
 
-    /** A relay only leaves the verdict to the coordinator, and should not add much to its wait. */
-    private static final long RELAY_DEAD_AFTER_NANOS = Duration.ofSeconds(1).toNanos();
-    /** A relay gets time for a hedge of its own, which costs one request and not a whole range. */
-    private static final int RELAY_PATIENCE = 2;
+    /**
+     * <pre>
+     * STARTING ------ a cursor moves --> RUNNING
+     *    | drain                            | drain
+     *    v                                  v
+     * STARTING_TO_DRAIN - a cursor moves -> DRAINING
+     * </pre>
+     *
+     * Each of these four can lead to ENDED or GIVEN_UP, and every state to CLOSED.
+     */
+    private enum State {
+        STARTING,
+        /** A drain waits for some progress, or a reader that drains at once would never get anywhere. */
+        STARTING_TO_DRAIN,
+        RUNNING,
+        /** Sends nothing more, and takes what is on its way. */
+        DRAINING,
+        /** No more pages will arrive. Some may still wait for the reader. */
+        ENDED,
+        /** Likewise, and some of what is unread has no node left to ask. */
+        GIVEN_UP,
+        /** By its reader, or by a failure. It holds nothing. */
+        CLOSED;
 
-    private final ExchangeManager exchanges;
-    private final ExchangeManager.Job job;
-    private final LatencyTracker latency;
-    private final Memory memory;
-    private final Requests requests;
-    private final SerialExecutor serialExecutor = new SerialExecutor(this::fail);
-    private final List<Split> unfinished;
-    private final Deque<Packed> pages = new ArrayDeque<>();
-    private CompletableFuture<Optional<Packed>> taker;
-    private CutlineException failure;
-    private boolean retryScheduled;
-    private boolean draining;
-    private boolean moved;
-    private volatile boolean givenUp;
-    private volatile List<ShardCursor> unread = List.of();
-    private volatile Traffic traffic = Traffic.NONE;
+        boolean leadsTo(State next) {
+            return switch (next) {
+                case STARTING -> false;
+                case STARTING_TO_DRAIN, RUNNING -> this == STARTING;
+                case DRAINING -> this == STARTING_TO_DRAIN || this == RUNNING;
+                case ENDED, GIVEN_UP -> !isOver();
+                case CLOSED -> this != CLOSED;
+            };
+        }
 
-    Exchange(ExchangeManager exchanges, ExchangeManager.Job job, Requests requests, Memory memory) {
-        this.exchanges = exchanges;
-        this.job = job;
-        this.requests = requests;
-        this.memory = memory.part();
-        latency = exchanges.latency(job.shape());
-        unfinished = exchanges.parts.of(job, requests.areRelayed());
+        boolean isOver() {
+            return this == ENDED || this == GIVEN_UP || this == CLOSED;
+        }
     }
 
-    /** The next page's {@code ScanReply.Rows}, or empty at the end. One call at a time. The first starts the scan. */
-    public CompletableFuture<Optional<Packed>> next() {
-        CompletableFuture<Optional<Packed>> page = new CompletableFuture<>();
+    private final ExchangeManager exchanges;
+    private final Stage<P> stage;
+    private final Memory memory;
+    private final SerialExecutor serialExecutor = new SerialExecutor(this::fail);
+    private final List<Split> unfinished;
+    private final Deque<Stage.Page<P>> pages = new ArrayDeque<>();
+    private volatile State state = State.STARTING;
+    private Optional<CompletableFuture<Optional<P>>> reader = Optional.empty();
+    private Optional<Scheduler.Timer> retry = Optional.empty();
+    /** Present once it is closed. */
+    private Optional<CutlineException> failure = Optional.empty();
+
+    private volatile List<Split> left = List.of();
+    private volatile Traffic traffic = Traffic.NONE;
+
+    Exchange(ExchangeManager exchanges, Stage<P> stage, Memory memory) {
+        this.exchanges = exchanges;
+        this.stage = stage;
+        this.memory = memory.part();
+        unfinished = new ArrayList<>(stage.splits());
+    }
+
+    /** Sends the first tasks, for a reader that will come for their pages later. */
+    public void start() {
+        serialExecutor.execute(this::advance);
+    }
+
+    /** The next page, or empty at the end. One call at a time. It starts the work, if need be. */
+    public CompletableFuture<Optional<P>> next() {
+        CompletableFuture<Optional<P>> page = new CompletableFuture<>();
         serialExecutor.execute(() -> {
-            taker = page;
+            reader = Optional.of(page);
             advance();
         });
         return page;
     }
 
-    /** Asks for no more pages, once some cursor has moved. Those on their way are still given, and then the scan ends. */
+    /** Asks for no more pages, once some cursor has moved. Those on their way are still given, and then it ends. */
     public void drain() {
-        serialExecutor.execute(() -> draining = true);
+        serialExecutor.execute(() -> {
+            if (state == State.STARTING) {
+                enter(State.STARTING_TO_DRAIN);
+            } else if (state == State.RUNNING) {
+                enter(State.DRAINING);
+            }
+        });
     }
 
-    /** Once {@link #next} has given the end: where a scan that was drained should go on. */
+    /** Once {@link #next} has given the end: where work that was drained or given up should go on. */
     public List<ShardCursor> unread() {
-        return unread;
+        return Split.cursorsOf(left);
+    }
+
+    /** Once {@link #next} has given the end: what went wrong on each node that failed to give what is unread. */
+    public List<String> setbacks() {
+        return left.stream().flatMap(split -> split.reasons().stream()).toList();
+    }
+
+    boolean hasGivenUp() {
+        return state == State.GIVEN_UP;
     }
 
     public Traffic traffic() {
         return traffic;
-    }
-
-    /** Once {@link #next} has given the end: the answer of a relay that has merged its pages into these rows. */
-    ScanReply.Relayed asRelayed(Packed rows, long tookNanos) {
-        var work = new ScanReply.Work(traffic.docsVisited(), tookNanos, tookNanos);
-        return new ScanReply.Relayed(
-                new ScanReply.Page(rows, unread, List.of(), requests.areOrdered(), work), givenUp, traffic);
     }
 
     @Override
@@ -107,77 +148,94 @@ public final class Exchange implements AutoCloseable {
         serialExecutor.execute(after);
     }
 
+    private void enter(State next) {
+        assert state.leadsTo(next) : state + " cannot lead to " + next;
+        state = next;
+    }
+
+    /** Does whatever has become possible. Every event ends with it. */
     private void advance() {
-        List<GroupInfo> groups = currentGroups();
-        boolean stopping = draining && moved;
-        if (!requests.areRelayed()) {
-            takeOverSpentRanges(groups);
+        assert serialExecutor.isCurrent();
+        if (!state.isOver()) {
+            stage.revise(unfinished);
+            endIfNothingIsLeft();
         }
-        if (!unfinished.isEmpty()
-                && unfinished.stream().allMatch(part -> stopping ? part.attempts.isEmpty() : part.isSpent(groups))) {
-            givenUp = unfinished.stream().anyMatch(part -> part.isSpent(groups));
-            unread = Split.cursorsOf(unfinished);
-            unfinished.clear();
+        if (reader.isPresent() && (state.isOver() || !pages.isEmpty())) {
+            answerReader();
         }
-        if (taker != null && (failure != null || !pages.isEmpty() || unfinished.isEmpty())) {
-            Optional<Packed> page = Optional.ofNullable(pages.poll());
-            page.ifPresent(taken -> memory.add(-taken.size()));
-            if (failure == null) {
-                taker.complete(page);
-            } else {
-                taker.completeExceptionally(failure);
+        if (!state.isOver()
+                && state != State.DRAINING
+                && pages.size() < stage.limits().pagesAhead()) {
+            askForIdleSplits();
+        }
+        assert invariant();
+    }
+
+    private boolean invariant() {
+        assert (state == State.CLOSED) == failure.isPresent();
+        assert !state.isOver() || unfinished.isEmpty() : "an exchange that is over has no splits";
+        List<ShardCursor> cursors = Split.cursorsInTurn(unfinished);
+        assert cursors.stream().map(ShardCursor::shard).distinct().count() == cursors.size()
+                : "a shard is in two splits";
+        assert unfinished.stream()
+                        .flatMap(split -> split.attempts.stream())
+                        .distinct()
+                        .allMatch(attempt -> attempt.isOpen() && attempt.isCurrent())
+                : "an open attempt could repeat rows that were taken";
+        return true;
+    }
+
+    private void endIfNothingIsLeft() {
+        for (Split split : unfinished) {
+            if (!(state == State.DRAINING ? split.isIdle() : split.isSpent())) {
+                return;
             }
-            taker = null;
         }
-        if (failure == null && !stopping && pages.size() < MOST_PAGES_AHEAD) {
-            askForIdleParts(groups);
+        left = List.copyOf(unfinished);
+        unfinished.clear();
+        enter(left.stream().anyMatch(Split::isSpent) ? State.GIVEN_UP : State.ENDED);
+    }
+
+    private void answerReader() {
+        CompletableFuture<Optional<P>> answer = reader.orElseThrow();
+        reader = Optional.empty();
+        Optional<Stage.Page<P>> page = Optional.ofNullable(pages.poll());
+        page.ifPresent(taken -> memory.add(-taken.bytes()));
+        failure.ifPresentOrElse(answer::completeExceptionally, () -> answer.complete(page.map(Stage.Page::rows)));
+    }
+
+    private void askForIdleSplits() {
+        List<Split> idle = new ArrayList<>();
+        for (Split split : unfinished) {
+            if (split.isIdle() && !split.isSpent()) {
+                idle.add(split);
+            }
+        }
+        if (!idle.isEmpty() && !stage.assign(idle, this::sendIfAffordable)) {
+            retryAfter(RETRY_PAUSE);
         }
     }
 
-    private void takeOverSpentRanges(List<GroupInfo> groups) {
-        for (int i = unfinished.size() - 1; i >= 0; i--) {
-            if (unfinished.get(i).isSpent(groups)) {
-                unfinished.addAll(
-                        Splits.byGroup(job.index(), unfinished.remove(i).cursors(), false));
-            }
-        }
-    }
-
-    private void askForIdleParts(List<GroupInfo> groups) {
-        List<Split> idle = unfinished.stream()
-                .filter(part -> part.attempts.isEmpty() && !part.isSpent(groups))
-                .toList();
-        if (idle.isEmpty()) {
+    /** To pass on all that overloaded nodes refuse would multiply their load. So it waits, and in the end is refused here. */
+    private void sendIfAffordable(String node, List<Split> splits) {
+        if (splits.stream().noneMatch(Split::hasMetOverload) || exchanges.budget.spendOnRetry(node, now())) {
+            send(node, splits);
             return;
         }
-        ReplicaSelector assignment = new ReplicaSelector(exchanges, latency);
-        if (!assignment.addAll(idle, groups)) {
-            retryLater();
+        for (Split split : splits) {
+            if (split.hasWaitedOutOverload(now())) {
+                throw ErrorCode.OVERLOADED.error(split.failure(stage.name()).getMessage());
+            }
         }
-        assignment.forEachRequest((node, parts) -> {
-            exchanges.earnHedge();
-            send(node, parts);
-        });
-        if (traffic.bytesReceived() == 0) {
-            exchanges.shadowTraffic.offer(job, latency);
-        }
+        retryAfter(OVERLOAD_PAUSE);
     }
 
-    /** Replicas may have moved since the query began. */
-    private List<GroupInfo> currentGroups() {
-        return exchanges
-                .current(job.index().name(), job.index().uuid())
-                .orElse(job.index())
-                .groups();
-    }
-
-    private void retryLater() {
-        if (!retryScheduled) {
-            retryScheduled = true;
-            later(RETRY_PAUSE, () -> {
-                retryScheduled = false;
+    private void retryAfter(Duration pause) {
+        if (retry.isEmpty()) {
+            retry = Optional.of(later(pause, () -> {
+                retry = Optional.empty();
                 advance();
-            });
+            }));
         }
     }
 
@@ -185,186 +243,189 @@ public final class Exchange implements AutoCloseable {
         return exchanges.scheduler.schedule(delay, () -> serialExecutor.execute(task));
     }
 
-    private void send(String node, List<Split> parts) {
-        Attempt attempt = requests.send(node, parts, unfinished.size());
-        traffic = traffic.sent(attempt.request.fragment().map(Packed::size).orElse(0));
-        watchAfter(Math.min(patienceNanos(attempt), FIRST_WATCH_NANOS), attempt);
-        attempt.reply.whenCompleteAsync((reply, error) -> settle(attempt, reply, error), serialExecutor);
+    private void send(String node, List<Split> splits) {
+        List<ShardCursor> cursors = Split.cursorsInTurn(splits);
+        long sentNanos = now();
+        Stage.Task<P> task = stage.send(node, splits, cursors, unfinished.size());
+        Attempt attempt = new Attempt(node, exchanges.health.peer(node), splits, cursors, task, sentNanos);
+        traffic = traffic.sent(task.bytesSent());
+        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), FIRST_WATCH_NANOS), attempt);
+        task.reply().whenCompleteAsync((_, error) -> settle(attempt, task, error), serialExecutor);
     }
 
-    private void settle(Attempt attempt, ScanReply reply, Throwable error) {
-        if (attempt.isOpen()) {
-            try {
-                switch (reply) {
-                    case ScanReply.Page page -> take(attempt, page);
-                    case ScanReply.Relayed relayed -> take(attempt, relayed);
-                    case ScanReply.Forgotten _ -> {
-                        requests.close(attempt);
-                        requests.forgotten(attempt);
-                    }
-                    case null -> giveUp(attempt, CutlineException.of(error), 0);
+    private void settle(Attempt attempt, Stage.Task<P> task, Throwable error) {
+        if (!attempt.isOpen()) {
+            return;
+        }
+        try {
+            if (error == null) {
+                attempt.close();
+                switch (task.outcome()) {
+                    case Stage.Page<P> page when stage.charge(memory, page.bytes()) -> take(attempt, page);
+                    case Stage.Resend<P> _ -> {}
+                    case Stage.Page<P> _, Stage.Declined<P> _ -> attempt.splits.forEach(Exchange::decline);
                 }
-                advance();
-            } catch (RuntimeException e) {
-                fail(e);
+            } else {
+                failOver(attempt, CutlineException.of(error));
             }
+            advance();
+        } catch (RuntimeException | Error e) {
+            // The future that runs this would swallow it.
+            fail(e);
         }
     }
 
-    private void take(Attempt attempt, ScanReply.Relayed relayed) {
-        take(attempt, relayed.page());
-        traffic = traffic.plus(relayed.below());
-        if (relayed.givenUp()) {
-            attempt.parts.forEach(Split::giveUp);
-        }
+    private static void decline(Split split) {
+        split.giveUp();
+        List.copyOf(split.attempts).forEach(Attempt::abandon);
     }
 
-    private void take(Attempt attempt, ScanReply.Page page) {
-        requests.close(attempt);
-        requests.answered(attempt, page);
-        measure(attempt, page);
-        memory.add(page.rows().size());
-        pages.add(page.rows());
-        for (Split part : attempt.parts) {
-            GroupInfo group = job.index().groups().get(part.group);
-            if (part.moveTo(page.remaining(), group)) {
-                moved = true;
-                List.copyOf(part.attempts).forEach(rival -> beaten(rival, attempt));
-            }
-            page.refusals().stream()
-                    .filter(refusal -> group.holds(refusal.shard()))
-                    .findFirst()
-                    .ifPresent(refusal -> setBack(part, attempt.node, Split.Setback.of(refusal.reason(), now())));
-        }
-        unfinished.removeIf(part -> part.cursors().isEmpty());
-    }
-
-    private void measure(Attempt attempt, ScanReply.Page page) {
-        List<ShardCursor> asked = attempt.request.cursors();
-        long tookNanos = age(attempt);
-        var request = new Traffic.Slowest(attempt.node, asked.getFirst().shard(), asked.size(), tookNanos);
-        traffic = traffic.received(page.rows().encodedSize(), page.work().docsVisited(), request);
-        WorkerHealth.Peer peer = exchanges.peers.get(attempt.node);
-        peer.heard();
-        if (page.refusals().isEmpty()) {
-            peer.delayed(Math.max(0, tookNanos - page.work().cpuNanos()));
-            if (!attempt.isToRelay()) {
-                exchanges.peers.noteWait(page.work().busyNanos() - page.work().cpuNanos());
-            }
-            latencyOf(attempt).record(page.work(), asked.size(), tookNanos);
-        } else {
-            peer.delayed(tookNanos + FIRST_WATCH_NANOS);
+    private void take(Attempt attempt, Stage.Page<P> page) {
+        assert attempt.isCurrent() : "a page must begin where the last one ended";
+        pages.add(page);
+        traffic = attempt.task.measure(traffic, age(attempt));
+        if (!page.refusals().isEmpty()) {
             traffic = traffic.retried();
+        } else if (attempt.first) {
+            exchanges.budget.earn();
+        }
+        for (Split split : attempt.splits) {
+            if (split.moveTo(page.remaining())) {
+                noteProgress();
+                List.copyOf(split.attempts).forEach(rival -> beaten(rival, attempt));
+            }
+            for (ScanReply.Refusal refusal : page.refusals()) {
+                if (split.has(refusal.shard())) {
+                    setBack(split, attempt.node, Split.Setback.of(refusal.reason(), now()));
+                    break;
+                }
+            }
+            if (page.givenUp()) {
+                split.giveUp();
+            }
+        }
+        unfinished.removeIf(split -> split.cursors().isEmpty());
+    }
+
+    private void noteProgress() {
+        if (state == State.STARTING) {
+            enter(State.RUNNING);
+        } else if (state == State.STARTING_TO_DRAIN) {
+            enter(State.DRAINING);
         }
     }
 
     private void beaten(Attempt loser, Attempt winner) {
-        requests.abandon(loser);
+        loser.abandon();
         if (loser.sentNanos - winner.sentNanos < 0) {
-            exchanges.peers.get(loser.node).delayed(age(loser));
+            loser.peer.delayed(age(loser));
         }
     }
 
-    private void setBack(Split part, String node, Split.Setback setback) {
-        part.forgiveThoseHeard(exchanges.peers, now());
-        part.setBack(node, setback);
-        if (part.isHopeless(currentGroups().get(part.group).members(), now())) {
-            throw part.failure(job.index().name());
-        }
-    }
-
-    /** Fails the scan if any replica would have failed alike. Otherwise the request's parts go elsewhere. */
-    private void giveUp(Attempt attempt, CutlineException error, long silentNanos) {
-        requests.abandon(attempt);
+    /** Fails the exchange if any node would have failed alike. Otherwise the attempt's splits go elsewhere. */
+    private void failOver(Attempt attempt, CutlineException error) {
+        attempt.abandon();
         boolean passing = switch (error.code()) {
             case OVERLOADED, CANCELLED -> true;
             case UNAVAILABLE, INTERNAL -> false;
             default -> {
-                // A relay cannot spill what it merges, and the coordinator can.
-                if (error.code() != ErrorCode.OUT_OF_MEMORY || !attempt.isToRelay()) {
+                if (!attempt.task.isNodesOwn(error)) {
                     throw error;
                 }
                 yield false;
             }
         };
         traffic = traffic.retried();
-        WorkerHealth.Peer peer = exchanges.peers.get(attempt.node);
-        boolean outlasted = age(attempt) > TimeUnit.MILLISECONDS.toNanos(attempt.request.timeoutMillis()) * 0.99;
-        if (outlasted && peer.silentNanos() < DEAD_AFTER_NANOS) {
-            requests.timedOut(attempt);
+        boolean alive =
+                attempt.peer.unansweredNanos() < stage.limits().lostAfter().toNanos();
+        if (alive && attempt.task.extendTimeout(age(attempt))) {
             return;
         }
         if (error instanceof NoReply) {
-            peer.failed();
+            attempt.peer.failed();
+        } else if (error.code() == ErrorCode.OVERLOADED) {
+            attempt.peer.refused();
         }
-        var setback = new Split.Setback(
-                now() - silentNanos, now(), error.code(), error.getMessage(), passing, silentNanos > 0);
-        attempt.parts.forEach(part -> setBack(part, attempt.node, setback));
+        var setback = new Split.Setback(now(), now(), error.code(), error.getMessage(), passing, false);
+        attempt.splits.forEach(split -> setBack(split, attempt.node, setback));
+    }
+
+    private void setBack(Split split, String node, Split.Setback setback) {
+        split.forgiveThoseHeard(exchanges.health, now());
+        split.setBack(node, setback);
+        if (split.isHopeless(now())) {
+            throw split.failure(stage.name());
+        }
     }
 
     private void watchAfter(long pauseNanos, Attempt attempt) {
         attempt.watchBy(later(Duration.ofNanos(pauseNanos), () -> watch(attempt, pauseNanos)));
     }
 
-    /** Looks at a request that is taking its time, and again until it ends. */
+    /** Looks at an attempt that is taking its time, and again until it ends. */
     private void watch(Attempt attempt, long pausedNanos) {
         if (!attempt.isOpen()) {
             return;
         }
-        WorkerHealth.Peer peer = exchanges.peers.get(attempt.node);
-        long silentNanos = attempt.countSilence(pausedNanos, peer.silentNanos());
-        if (silentNanos > (requests.areRelayed() ? RELAY_DEAD_AFTER_NANOS : DEAD_AFTER_NANOS)) {
-            giveUp(attempt, new NoReply(attempt.node, "it answers no ping"), silentNanos);
+        long silentNanos = attempt.countSilence(pausedNanos);
+        if (silentNanos > stage.limits().lostAfter().toNanos()) {
+            attempt.abandon();
+            traffic = traffic.retried();
+            var setback = Split.Setback.silence(now() - silentNanos, now());
+            attempt.splits.forEach(split -> setBack(split, attempt.node, setback));
             advance();
             return;
         }
-        peer.ping();
-        hedge(attempt, peer.isSuspect(), silentNanos > SILENT_AFTER_NANOS && !exchanges.peers.mostAreSuspect());
+        OptionalLong patience = attempt.task.patienceNanos();
+        boolean overdue = patience.isPresent() && age(attempt) >= patience.getAsLong();
+        if (overdue) {
+            attempt.peer.probe();
+        } else {
+            attempt.peer.probeIfQuiet();
+        }
+        if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
+            stage.assign(attempt.unhedged(), this::hedge);
+        } else if (patience.isPresent()) {
+            hedgeOnBudget(attempt, overdue);
+        }
         watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /**
-     * A request is hedged once it is overdue or its node is suspect. Only leaving a node that says nothing at all is free:
-     * in an overloaded cluster every node is suspect by turns, but none is silent. To a node whose own link is full all seem silent, and its hedges would keep it full.
+     * Only leaving a node that says nothing at all is free: in an overloaded cluster every node is suspect by turns, but none
+     * is silent. To a node whose own link is full all seem silent, and its hedges would keep it full. A task that is merely
+     * overdue would gain nothing at the back of another queue.
      */
-    private void hedge(Attempt attempt, boolean suspect, boolean silent) {
-        if (!suspect && age(attempt) < patienceNanos(attempt)) {
-            return;
+    private void hedgeOnBudget(Attempt attempt, boolean overdue) {
+        boolean suspect = attempt.peer.isSuspect();
+        if (suspect || overdue) {
+            stage.assign(attempt.unhedged(), (node, splits) -> {
+                Peer other = exchanges.health.peer(node);
+                boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
+                if (promising && exchanges.budget.spendOnHedge(suspect)) {
+                    hedge(node, splits);
+                }
+            });
         }
-        ReplicaSelector assignment = new ReplicaSelector(exchanges, latency);
-        assignment.addAll(attempt.unhedged(), currentGroups());
-        assignment.forEachRequest((node, parts) -> {
-            boolean promising = !exchanges.peers.get(node).isSuspect();
-            if (silent || (promising && exchanges.spendHedge(suspect))) {
-                traffic = traffic.hedged();
-                send(node, parts);
-            }
-        });
+    }
+
+    private void hedge(String node, List<Split> splits) {
+        traffic = traffic.hedged();
+        send(node, splits);
     }
 
     private void fail(Throwable cause) {
-        if (failure == null) {
-            failure = CutlineException.of(cause);
-            unfinished.forEach(part -> List.copyOf(part.attempts).forEach(requests::abandon));
-            requests.end();
+        if (state != State.CLOSED) {
+            enter(State.CLOSED);
+            failure = Optional.of(CutlineException.of(cause));
+            unfinished.forEach(split -> List.copyOf(split.attempts).forEach(Attempt::abandon));
+            unfinished.clear();
+            retry.ifPresent(Scheduler.Timer::cancel);
+            stage.end();
             pages.clear();
             memory.close();
             advance();
         }
-    }
-
-    private long patienceNanos(Attempt attempt) {
-        long nanos = latencyOf(attempt)
-                .patienceNanos(attempt.request.cursors().size(), job.fragment().size());
-        return attempt.isToRelay() ? RELAY_PATIENCE * nanos : nanos;
-    }
-
-    /** Relays have a pace of their own, and another at each level. */
-    private LatencyTracker latencyOf(Attempt attempt) {
-        return attempt.isToRelay()
-                ? exchanges.latency(Objects.hash(
-                        job.shape(), Integer.numberOfLeadingZeros(job.cursors().size())))
-                : latency;
     }
 
     private long age(Attempt attempt) {

@@ -106,9 +106,9 @@ public final class Relay {
         var job = new ExchangeManager.Job(
                 scan.scan(), index, scan.cursors(), held.fragment, request.shape, request.merge);
         Memory memory = held.memory.part();
-        var requests = new Requests(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
-        Exchange exchange = new Exchange(exchanges, job, requests, memory);
-        var page = new RelayedPage(exchange, exchanges.scheduler, memory, pageBytes / scan.pageShare());
+        var stage = new ScanStage(exchanges, job, local, held.fragmentHolders, Optional.of(scan));
+        Exchange<Packed> exchange = new Exchange<>(exchanges, stage, memory);
+        var page = new RelayedPage(exchange, stage, exchanges.scheduler, memory, pageBytes / scan.pageShare());
         CompletableFuture<ScanReply> reply = page.make(request.merge, merging);
         reply.whenComplete((answer, _) -> {
             boolean moreToCome = answer != null && (!exchange.unread().isEmpty() || held.fragment.isLarge());

@@ -26,7 +26,8 @@ final class RelayedPage {
     /** Twice a worker's page, since ending waits for every page that is on its way. */
     private static final long LONGEST_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final Exchange exchange;
+    private final Exchange<Packed> exchange;
+    private final ScanStage stage;
     private final Scheduler clock;
     private final Memory memory;
     private final long pageBytes;
@@ -35,8 +36,9 @@ final class RelayedPage {
     private final CompletableFuture<ScanReply> reply = new CompletableFuture<>();
     private long bytes;
 
-    RelayedPage(Exchange exchange, Scheduler clock, Memory memory, long pageBytes) {
+    RelayedPage(Exchange<Packed> exchange, ScanStage stage, Scheduler clock, Memory memory, long pageBytes) {
         this.exchange = exchange;
+        this.stage = stage;
         this.clock = clock;
         this.memory = memory;
         this.pageBytes = pageBytes;
@@ -46,9 +48,15 @@ final class RelayedPage {
     CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
-            merging.execute(() -> orFail(() -> reply.complete(exchange.asRelayed(merged(merge), tookNanos))));
+            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), tookNanos))));
         });
         return reply;
+    }
+
+    private ScanReply.Relayed answer(Packed rows, long tookNanos) {
+        var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos);
+        var page = new ScanReply.Page(rows, exchange.unread(), List.of(), stage.isOrdered(), work);
+        return new ScanReply.Relayed(page, exchange.hasGivenUp(), exchange.traffic());
     }
 
     private void gather(Runnable then) {

@@ -1,16 +1,18 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
-import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.health.Peer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
-/** Chooses a replica for each part in turn: the one that would finish it soonest, given what the others already got. */
+/**
+ * Chooses a replica for each split in turn: the one that would finish it soonest, given what the others already got. It runs
+ * for every scan, so it reads the clock once and each node's health once.
+ */
 final class ReplicaSelector {
     /** Each further node must decode and look up the keys, and is one more that may be slow. So light scans use few. */
     private static final double NEW_NODE_NANOS = 4e6;
@@ -24,93 +26,130 @@ final class ReplicaSelector {
     private static final double SETBACK_NANOS = 1e12;
     private static final double SUSPECT_NANOS = 1e13;
 
+    private static final class Candidate {
+        final String node;
+        final boolean self;
+        final List<Split> given = new ArrayList<>();
+        double busyNanos;
+        /** How many of the splits that have no node yet it could take. */
+        int splitsLeft;
+
+        Candidate(String node, boolean self) {
+            this.node = node;
+            this.self = self;
+        }
+    }
+
+    private record Choice(Split split, List<Candidate> candidates) {}
+
     private final ExchangeManager exchanges;
-    private final ClusterState state;
     private final double nanosPerShard;
     private final double newNodeNanos;
     private final long nowNanos;
-    private final Map<String, Double> busyNanos = new HashMap<>();
-    private final Map<String, Integer> partsLeftByNode = new HashMap<>();
-    private final Map<String, List<Split>> partsByNode = new LinkedHashMap<>();
+    private final Map<String, Candidate> candidates = new HashMap<>();
+    private final List<Candidate> chosen = new ArrayList<>();
+    private final List<String> onTrial = new ArrayList<>();
 
     ReplicaSelector(ExchangeManager exchanges, LatencyTracker latency) {
         this.exchanges = exchanges;
-        state = exchanges.catalog.state();
-        newNodeNanos = Math.max(NEW_NODE_NANOS, NEW_NODE_WAITS * exchanges.peers.usualWaitNanos());
+        newNodeNanos = Math.max(NEW_NODE_NANOS, NEW_NODE_WAITS * (double) exchanges.usualWait.nanos());
         nanosPerShard = latency.nanosPerShard();
         nowNanos = exchanges.scheduler.nanoTime();
     }
 
     /** Says whether each had a replica that could be asked. This node's own come first, so that it is likely to be among the few. */
-    boolean addAll(List<Split> parts, List<GroupInfo> groups) {
-        List<Split> ordered = new ArrayList<>();
-        for (Split part : parts) {
-            List<String> members = groups.get(part.group).members();
-            members.forEach(node -> partsLeftByNode.merge(node, 1, Integer::sum));
-            ordered.add(members.contains(exchanges.transport.self()) ? 0 : ordered.size(), part);
+    boolean addAll(List<Split> splits) {
+        Deque<Choice> choices = new ArrayDeque<>(splits.size());
+        for (Split split : splits) {
+            Choice choice = new Choice(split, new ArrayList<>(split.nodes().size()));
+            boolean own = false;
+            for (String node : split.nodes()) {
+                Candidate candidate = candidates.computeIfAbsent(node, this::candidate);
+                candidate.splitsLeft++;
+                own |= candidate.self;
+                choice.candidates.add(candidate);
+            }
+            if (own) {
+                choices.addFirst(choice);
+            } else {
+                choices.addLast(choice);
+            }
         }
         boolean all = true;
-        for (int i = 0; i < ordered.size(); i++) {
-            List<String> members = groups.get(ordered.get(i).group).members();
-            all &= add(ordered.get(i), members, ordered.size() - i);
-            members.forEach(node -> partsLeftByNode.merge(node, -1, Integer::sum));
+        for (int left = choices.size(); left > 0; left--) {
+            all &= choose(choices.removeFirst(), left);
         }
         return all;
     }
 
-    private boolean add(Split part, List<String> candidates, int partsLeft) {
-        String best = null;
+    private Candidate candidate(String node) {
+        Peer peer = exchanges.health.peer(node);
+        Candidate candidate = new Candidate(node, node.equals(exchanges.transport.self()));
+        boolean suspect = peer.isSuspect();
+        candidate.busyNanos = peer.waitNanos(nowNanos) + (suspect ? SUSPECT_NANOS : 0);
+        if (!candidate.self && exchanges.shadowTraffic.isOnTrial(node, peer, nowNanos)) {
+            candidate.busyNanos += ON_TRIAL_NANOS;
+            if (!suspect) {
+                onTrial.add(node);
+            }
+        }
+        return candidate;
+    }
+
+    private boolean choose(Choice choice, int splitsLeft) {
+        Split split = choice.split;
+        Candidate best = null;
         double least = Double.POSITIVE_INFINITY;
-        for (String node : candidates) {
-            double cost = part.mayAsk(node, nowNanos) ? cost(part, node, partsLeft) : Double.POSITIVE_INFINITY;
-            if (cost < least) {
-                best = node;
+        for (Candidate candidate : choice.candidates) {
+            double cost = cost(split, candidate, splitsLeft);
+            if (cost < least && split.mayAsk(candidate.node, nowNanos)) {
+                best = candidate;
                 least = cost;
             }
+            candidate.splitsLeft--;
         }
         if (best == null) {
             return false;
         }
-        partsByNode.computeIfAbsent(best, _ -> new ArrayList<>()).add(part);
-        busyNanos.merge(best, part.cursors().size() * nanosPerShard, Double::sum);
+        if (best.given.isEmpty()) {
+            chosen.add(best);
+        }
+        best.given.add(split);
+        best.busyNanos += split.cursors().size() * nanosPerShard;
         return true;
+    }
+
+    private double cost(Split split, Candidate candidate, int splitsLeft) {
+        return candidate.busyNanos
+                + (candidate.given.isEmpty() ? newNodeCost(candidate, splitsLeft) : 0)
+                + (split.wasSetBackBy(candidate.node) ? SETBACK_NANOS : 0);
+    }
+
+    /** Splits that a node lacks will need yet another. This node needs no message. */
+    private double newNodeCost(Candidate candidate, int splitsLeft) {
+        double shareLacked = 1 - (double) candidate.splitsLeft / splitsLeft;
+        return newNodeNanos * (shareLacked + (candidate.self ? 0.5 : 1));
     }
 
     /** A node's groups go in one request, and each range in one of its own. */
     void forEachRequest(BiConsumer<String, List<Split>> send) {
-        partsByNode.forEach((node, parts) -> {
-            List<Split> groups = new ArrayList<>();
-            for (Split part : parts) {
-                if (part.isRange()) {
-                    send.accept(node, List.of(part));
+        for (Candidate candidate : chosen) {
+            List<Split> groups = new ArrayList<>(candidate.given.size());
+            for (Split split : candidate.given) {
+                if (split.isRange()) {
+                    send.accept(candidate.node, List.of(split));
                 } else {
-                    groups.add(part);
+                    groups.add(split);
                 }
             }
             if (!groups.isEmpty()) {
-                send.accept(node, groups);
+                send.accept(candidate.node, groups);
             }
-        });
+        }
     }
 
-    private double cost(Split part, String node, int partsLeft) {
-        return busyNanos.computeIfAbsent(node, this::startingCost)
-                + (partsByNode.containsKey(node) ? 0 : newNodeCost(node, partsLeft))
-                + (part.wasSetBackBy(node) ? SETBACK_NANOS : 0);
-    }
-
-    /** Parts that a node lacks will need yet another. This node needs no message. */
-    private double newNodeCost(String node, int partsLeft) {
-        double shareLacked = 1 - (double) partsLeftByNode.get(node) / partsLeft;
-        return newNodeNanos * (shareLacked + (node.equals(exchanges.transport.self()) ? 0.5 : 1));
-    }
-
-    private double startingCost(String node) {
-        WorkerHealth.Peer peer = exchanges.peers.get(node);
-        NodeInfo info = state.nodes().get(node);
-        boolean suspect = peer.isSuspect() || (info != null && !info.up());
-        return peer.waitNanos()
-                + (exchanges.shadowTraffic.isOn(node) ? ON_TRIAL_NANOS : 0)
-                + (suspect ? SUSPECT_NANOS : 0);
+    /** The candidates that answer again after being away, and have yet to show that they can scan in good time. */
+    List<String> onTrial() {
+        return onTrial;
     }
 }

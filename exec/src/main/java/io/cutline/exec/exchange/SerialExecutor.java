@@ -11,6 +11,7 @@ final class SerialExecutor implements Executor {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger unfinished = new AtomicInteger();
     private final Consumer<Throwable> onFailure;
+    private volatile Thread runner;
 
     SerialExecutor(Consumer<Throwable> onFailure) {
         this.onFailure = onFailure;
@@ -21,12 +22,19 @@ final class SerialExecutor implements Executor {
         tasks.add(task);
         if (unfinished.getAndIncrement() == 0) {
             do {
+                runner = Thread.currentThread();
                 try {
                     tasks.remove().run();
                 } catch (RuntimeException | Error e) {
                     onFailure.accept(e);
                 }
+                runner = null;
             } while (unfinished.decrementAndGet() > 0);
         }
+    }
+
+    /** Whether the caller is one of its tasks. */
+    boolean isCurrent() {
+        return Thread.currentThread().equals(runner);
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.cluster.health.Peer;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
@@ -12,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Tries out nodes that have been away. Such a node answers pings long before it can scan in good time: it has writes to
+ * Lets a node earn an early end to its probation. One that was away answers probes long before it can scan in good time: it has writes to
  * catch up on, code to compile and caches to fill. So it is sent copies of light requests, whose rows nobody waits for,
  * until it has answered enough of them promptly. Thread-safe.
  */
@@ -21,8 +22,6 @@ final class ShadowTraffic {
     private static final int PASSES_LOST_BY_A_MISS = 8;
     private static final double LIGHT_NANOS = 50e6;
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
-    /** A node that has had too few requests to pass, or is simply slower than the rest, is judged like them after this. */
-    private static final long LONGEST_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final ExchangeManager exchanges;
     private final Map<String, Trial> byNode = new ConcurrentHashMap<>();
@@ -31,22 +30,25 @@ final class ShadowTraffic {
         this.exchanges = exchanges;
     }
 
-    void begin(String node) {
-        byNode.put(node, new Trial(node));
+    /** One that has had too few requests to pass, or is simply slower than the rest, is judged like them when its probation ends. */
+    boolean isOnTrial(String node, Peer peer, long nowNanos) {
+        long sinceNanos = peer.wellSinceNanos();
+        return nowNanos - sinceNanos < Peer.PROBATION.toNanos() && trial(node, sinceNanos).passes < PASSES_NEEDED;
     }
 
-    boolean isOn(String node) {
-        return byNode.containsKey(node);
-    }
-
-    /** Sends each node on trial its part of this job, if it has no other. */
-    void offer(ExchangeManager.Job job, LatencyTracker latency) {
-        byNode.values().removeIf(trial -> now() - trial.beganNanos > LONGEST_NANOS);
-        for (Trial trial : byNode.values()) {
-            if (!job.fragment().isLarge() && !exchanges.peers.get(trial.node).isSuspect()) {
-                trial.offer(job, latency);
-            }
+    /** Sends a node on trial its part of this job, if it has no other and has room for work that nobody needs. */
+    void offer(String node, ExchangeManager.Job job, LatencyTracker latency) {
+        if (!job.fragment().isLarge() && !exchanges.health.peer(node).isOverloaded()) {
+            byNode.get(node).offer(job, latency);
         }
+    }
+
+    /** Each new trouble starts a new one. */
+    private Trial trial(String node, long wellSinceNanos) {
+        return byNode.compute(
+                node,
+                (_, last) ->
+                        last != null && last.wellSinceNanos == wellSinceNanos ? last : new Trial(node, wellSinceNanos));
     }
 
     private long now() {
@@ -55,18 +57,19 @@ final class ShadowTraffic {
 
     private final class Trial {
         private final String node;
-        private final long beganNanos = now();
+        private final long wellSinceNanos;
         private final AtomicBoolean waiting = new AtomicBoolean();
         private volatile int passes;
 
-        Trial(String node) {
+        Trial(String node, long wellSinceNanos) {
+            this.wellSinceNanos = wellSinceNanos;
             this.node = node;
         }
 
         void offer(ExchangeManager.Job job, LatencyTracker latency) {
             List<ShardCursor> cursors = job.cursors().stream()
                     .filter(cursor ->
-                            job.index().groupOf(cursor.shard()).members().contains(node))
+                            job.index().groupOf(cursor.shard()).readers().contains(node))
                     .toList();
             boolean light = !cursors.isEmpty() && cursors.size() * latency.nanosPerShard() < LIGHT_NANOS;
             if (light && waiting.compareAndSet(false, true)) {
@@ -85,9 +88,6 @@ final class ShadowTraffic {
 
         private void judge(boolean passed) {
             passes = Math.max(0, passes + (passed ? 1 : -PASSES_LOST_BY_A_MISS));
-            if (passes >= PASSES_NEEDED) {
-                byNode.remove(node, this);
-            }
             waiting.set(false);
         }
     }

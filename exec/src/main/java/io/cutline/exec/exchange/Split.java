@@ -1,12 +1,13 @@
 package io.cutline.exec.exchange;
 
-import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.plan.physical.ShardCursor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What remains of a scan in one replication group, whose shards have their replicas on the same nodes, or in a range of groups. */
+/** Some cursors that travel together, the nodes that may be asked for them, and how those have fared. */
 final class Split {
     private static final long LEAST_REST_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MOST_REST_NANOS = Duration.ofMillis(200).toNanos();
@@ -25,6 +26,13 @@ final class Split {
 
     /** A replica that has dropped a cut never gets it back, so there is nothing to wait for. */
     private static final long EXPIRED_PATIENCE_NANOS = Duration.ofMillis(20).toNanos();
+
+    /** How long work that was refused waits for the {@link RetryBudget}. */
+    private static final long OVERLOAD_PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private static final Comparator<ShardCursor> BY_SHARD = Comparator.comparingInt(ShardCursor::shard);
+    private static final Comparator<ShardCursor> BY_PROGRESS =
+            Comparator.comparingInt(ShardCursor::batch).thenComparingLong(ShardCursor::afterSeqNo);
 
     /** Failures that are further apart than this say nothing of the time between them. */
     private static final long LONGEST_GAP_NANOS = Duration.ofSeconds(1).toNanos();
@@ -41,6 +49,10 @@ final class Split {
             };
         }
 
+        static Setback silence(long fromNanos, long toNanos) {
+            return new Setback(fromNanos, toNanos, ErrorCode.UNAVAILABLE, "it is not answering", false, true);
+        }
+
         private Setback followedBy(Setback next) {
             return next.fromNanos - toNanos > LONGEST_GAP_NANOS
                     ? next
@@ -50,17 +62,17 @@ final class Split {
 
     /** Only a coordinator that asks a group's replicas itself may find that none can serve. The others ask each node once. */
     enum Kind {
+        /** One replication group's shards, which have their replicas on the same nodes. */
         GROUP,
-        /** A group, in a relay's scan. */
-        ON_RELAY,
+        /** What can be left unread, for somebody else to do: a group in a relay's scan, or {@link RemoteWork}. */
+        OPTIONAL,
         /** Several groups, for a relay. */
         RANGE
     }
 
-    /** The position in its index of the group whose members may be asked. */
-    final int group;
-
     private final Kind kind;
+    private final int homeShard;
+    private List<String> nodes;
     private boolean givenUp;
 
     final List<Attempt> attempts = new ArrayList<>(2);
@@ -68,19 +80,42 @@ final class Split {
     /** The last from each node, since the cursors last moved. */
     private final Map<String, Setback> setbacks = new TreeMap<>();
 
-    Split(int group, List<ShardCursor> cursors, Kind kind) {
-        this.group = group;
+    /** @param cursors in rising order of shard */
+    Split(Kind kind, List<ShardCursor> cursors, int homeShard, List<String> nodes) {
         this.kind = kind;
         this.cursors = cursors;
+        this.homeShard = homeShard;
+        this.nodes = nodes;
     }
 
     /** In rising order of shard. */
-    static List<ShardCursor> cursorsOf(List<Split> parts) {
-        return sorted(parts.stream().flatMap(part -> part.cursors.stream()));
+    static List<ShardCursor> cursorsOf(List<Split> splits) {
+        List<ShardCursor> all = cursorsInTurn(splits);
+        all.sort(BY_SHARD);
+        return all;
     }
 
-    private static List<ShardCursor> sorted(Stream<ShardCursor> cursors) {
-        return cursors.sorted(Comparator.comparingInt(ShardCursor::shard)).toList();
+    static List<ShardCursor> cursorsInTurn(List<Split> splits) {
+        List<ShardCursor> all = new ArrayList<>();
+        splits.forEach(split -> all.addAll(split.cursors));
+        return all;
+    }
+
+    /** In a scan, the first shard of the group whose replicas are its nodes. */
+    int homeShard() {
+        return homeShard;
+    }
+
+    List<String> nodes() {
+        return nodes;
+    }
+
+    void setNodes(List<String> current) {
+        nodes = current;
+    }
+
+    boolean isIdle() {
+        return attempts.isEmpty();
     }
 
     boolean isRange() {
@@ -91,14 +126,27 @@ final class Split {
         return cursors;
     }
 
-    /** Takes its own from what remains of a request, and says whether they differ from the cursors that it had. */
-    boolean moveTo(List<ShardCursor> ofRequest, GroupInfo own) {
-        List<ShardCursor> remaining = ofRequest.isEmpty()
+    boolean has(int shard) {
+        return positionOf(shard) >= 0;
+    }
+
+    private int positionOf(int shard) {
+        return Collections.binarySearch(cursors, ShardCursor.start(shard, 0), BY_SHARD);
+    }
+
+    /** Takes its own from what remains of a task, and says whether they differ from the cursors that it had. */
+    boolean moveTo(List<ShardCursor> ofTask) {
+        List<ShardCursor> remaining = ofTask.isEmpty()
                 ? List.of()
-                : sorted(ofRequest.stream().filter(cursor -> isRange() || own.holds(cursor.shard())));
+                : ofTask.stream()
+                        .filter(cursor -> has(cursor.shard()))
+                        .sorted(BY_SHARD)
+                        .toList();
         if (remaining.equals(cursors)) {
             return false;
         }
+        assert remaining.stream().allMatch(to -> BY_PROGRESS.compare(cursors.get(positionOf(to.shard())), to) <= 0)
+                : "a cursor went back, from " + cursors + " to " + remaining;
         cursors = remaining;
         setbacks.clear();
         return true;
@@ -108,51 +156,73 @@ final class Split {
         setbacks.merge(node, setback, Setback::followedBy);
     }
 
-    /** A relay has found no replica for some of it, and another would hardly do better. */
+    /** One node could not do it, and another would hardly do better. */
     void giveUp() {
         givenUp = true;
     }
 
-    /** Whether it has to be left to the coordinator, group by group. */
-    boolean isSpent(List<GroupInfo> groups) {
+    /** Whether it has to be left unread. */
+    boolean isSpent() {
         return kind != Kind.GROUP
                 && attempts.isEmpty()
-                && (givenUp || setbacks.keySet().containsAll(groups.get(group).members()));
+                && (givenUp || setbacks.keySet().containsAll(nodes));
     }
 
     boolean wasSetBackBy(String node) {
         return setbacks.containsKey(node);
     }
 
-    /** Not if the node is at work on it already. One that gave nothing is left alone for longer each time. */
-    boolean mayAsk(String node, long nowNanos) {
+    boolean hasMetOverload() {
+        return !setbacks.isEmpty() && overloads().findAny().isPresent();
+    }
+
+    boolean hasWaitedOutOverload(long nowNanos) {
+        return overloads().anyMatch(setback -> nowNanos - setback.fromNanos() > OVERLOAD_PATIENCE_NANOS);
+    }
+
+    private Stream<Setback> overloads() {
+        return setbacks.values().stream().filter(setback -> setback.code() == ErrorCode.OVERLOADED);
+    }
+
+    /** Whether the node has not been asked for these cursors yet. */
+    boolean isNewTo(String node) {
+        return !givenUp && !isRunningOn(node) && !setbacks.containsKey(node);
+    }
+
+    private boolean isRunningOn(String node) {
         for (Attempt attempt : attempts) {
             if (attempt.node.equals(node)) {
-                return false;
+                return true;
             }
         }
+        return false;
+    }
+
+    /** Not if the node is at work on it already. One that gave nothing is left alone for longer each time. */
+    boolean mayAsk(String node, long nowNanos) {
         Setback last = setbacks.get(node);
         if (last == null || kind != Kind.GROUP) {
-            return last == null && !givenUp;
+            return isNewTo(node);
         }
-        return nowNanos - last.toNanos()
-                >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
+        return !isRunningOn(node)
+                && nowNanos - last.toNanos()
+                        >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
     }
 
     /** A node that has spoken since it was given up as silent deserves another try. */
-    void forgiveThoseHeard(WorkerHealth peers, long nowNanos) {
+    void forgiveThoseHeard(PeerHealth health, long nowNanos) {
         setbacks.entrySet()
                 .removeIf(entry -> entry.getValue().silent()
-                        && peers.get(entry.getKey()).silentNanos()
+                        && health.peer(entry.getKey()).nanosSinceHeard()
                                 < nowNanos - entry.getValue().toNanos());
     }
 
     /** Whether all the replicas have been failing at once, for so long that the query should. */
-    boolean isHopeless(List<String> members, long nowNanos) {
-        if (kind != Kind.GROUP || !setbacks.keySet().containsAll(members)) {
+    boolean isHopeless(long nowNanos) {
+        if (kind != Kind.GROUP || !setbacks.keySet().containsAll(nodes)) {
             return false;
         }
-        List<Setback> all = members.stream().map(setbacks::get).toList();
+        List<Setback> all = nodes.stream().map(setbacks::get).toList();
         long from = all.stream()
                 .mapToLong(each -> each.fromNanos() - nowNanos)
                 .max()
@@ -165,16 +235,20 @@ final class Split {
         return to - from >= (all.stream().anyMatch(Setback::passing) ? LONG_PATIENCE_NANOS : PATIENCE_NANOS);
     }
 
-    CutlineException failure(String index) {
+    List<String> reasons() {
+        return setbacks.entrySet().stream()
+                .map(entry -> entry.getKey() + ": " + entry.getValue().why())
+                .toList();
+    }
+
+    CutlineException failure(String stage) {
         List<ErrorCode> codes =
                 setbacks.values().stream().map(Setback::code).distinct().toList();
         String shards = cursors.stream().map(cursor -> "" + cursor.shard()).collect(Collectors.joining(", "));
-        String reasons = setbacks.entrySet().stream()
-                .map(entry -> entry.getKey() + ": " + entry.getValue().why())
-                .collect(Collectors.joining("; "));
+        String reasons = String.join("; ", reasons());
         // A newer cut may do where one replica has dropped this one, whatever ails the others.
         ErrorCode mixed = codes.contains(ErrorCode.CUT_UNAVAILABLE) ? ErrorCode.CUT_UNAVAILABLE : ErrorCode.UNAVAILABLE;
         return (codes.size() == 1 ? codes.getFirst() : mixed)
-                .error("no replica can serve shard ", shards, " of index ", index, " (", reasons, ")");
+                .error("no replica can serve shard ", shards, " of ", stage, " (", reasons, ")");
     }
 }

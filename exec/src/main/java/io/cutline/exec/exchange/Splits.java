@@ -1,6 +1,7 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.cluster.relay.Tree;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
@@ -10,7 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.UUID;
 
-/** Divides one node's scans into parts: one for each group if those are few, or else one for each range of groups. Thread-safe. */
+/** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
 final class Splits {
     private static final int CHAINS_KEPT = 256;
 
@@ -24,32 +25,28 @@ final class Splits {
     }
 
     List<Split> of(ExchangeManager.Job job, boolean onRelay) {
-        List<Split> parts = byGroup(job.index(), job.cursors(), onRelay);
-        if (!onRelay && parts.size() <= branching.treeAbove()) {
-            return parts;
+        List<Split> splits = byGroup(job.index(), job.cursors(), onRelay);
+        if (!onRelay && splits.size() <= branching.treeAbove()) {
+            return splits;
         }
         Chain chain = chain(job.index());
-        parts.sort(Comparator.comparingInt(part -> chain.places().get(part.group)));
-        boolean few = onRelay ? parts.size() <= branching.fanOut() : chain.nodes() <= branching.treeAbove();
-        return few ? parts : ranges(parts);
+        splits.sort(Comparator.comparingInt(split -> chain.places().get(split.homeShard())));
+        boolean few = onRelay ? splits.size() <= branching.fanOut() : chain.nodes() <= branching.treeAbove();
+        return few ? splits : ranges(splits);
     }
 
     /** The cursors must be in rising order of shard. */
     static List<Split> byGroup(IndexInfo index, List<ShardCursor> cursors, boolean onRelay) {
-        List<Split> parts = new ArrayList<>();
-        int to = 0;
-        for (int group = 0; to < cursors.size(); group++) {
-            int from = to;
-            while (to < cursors.size()
-                    && index.groups().get(group).holds(cursors.get(to).shard())) {
+        List<Split> splits = new ArrayList<>();
+        for (int from = 0, to = 0; from < cursors.size(); from = to) {
+            GroupInfo group = index.groupOf(cursors.get(from).shard());
+            while (to < cursors.size() && group.holds(cursors.get(to).shard())) {
                 to++;
             }
-            if (to > from) {
-                parts.add(
-                        new Split(group, cursors.subList(from, to), onRelay ? Split.Kind.ON_RELAY : Split.Kind.GROUP));
-            }
+            Split.Kind kind = onRelay ? Split.Kind.OPTIONAL : Split.Kind.GROUP;
+            splits.add(new Split(kind, cursors.subList(from, to), group.firstShard(), group.readers()));
         }
-        return parts;
+        return splits;
     }
 
     /** At least two, so that each level of a tree has less to do than the one above. */
@@ -66,7 +63,7 @@ final class Splits {
     /** Each node has its own relays for a range, and always the same. So it has few peers, and all share the relaying. */
     private Split range(List<Split> groups) {
         Split ofRelays = groups.get(IndexInfo.shardOf(self, groups.size()));
-        return new Split(ofRelays.group, Split.cursorsOf(groups), Split.Kind.RANGE);
+        return new Split(Split.Kind.RANGE, Split.cursorsOf(groups), ofRelays.homeShard(), ofRelays.nodes());
     }
 
     private synchronized Chain chain(IndexInfo index) {

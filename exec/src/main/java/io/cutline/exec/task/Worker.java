@@ -57,7 +57,6 @@ public final class Worker implements AutoCloseable {
     public void serve(Transport transport) {
         transport.serve(WorkerCalls.SCAN, (_, request) -> start(request, false));
         transport.serve(WorkerCalls.BULK_SCAN, (_, request) -> start(request, false));
-        transport.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
         transport.serve(WorkerCalls.RELEASE, (_, scan) -> {
             fragments.release(scan);
             return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);

@@ -16,8 +16,5 @@ public final class WorkerCalls {
     public static final Rpc<UUID, Rpc.Empty> RELEASE =
             Rpc.of("join.release", Rpc.Lane.QUERY, UUID.class, Rpc.Empty.class);
 
-    public static final Rpc<Rpc.Empty, Rpc.Empty> PING =
-            Rpc.of("join.ping", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
-
     private WorkerCalls() {}
 }

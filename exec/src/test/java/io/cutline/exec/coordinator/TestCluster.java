@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
@@ -77,7 +78,8 @@ public class TestCluster implements AutoCloseable {
             LuceneShardStore store = new LuceneShardStore(System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
-            var host = new QueryEngine.Host(network.join(name), scheduler, catalog, local, store, spillFolder(name));
+            var host = new QueryEngine.Host(
+                    new PeerHealth(network.join(name), scheduler), scheduler, catalog, local, store, spillFolder(name));
             QueryEngine engine = new QueryEngine(host, settings, meters);
             nodes.put(name, new Node(store, engine, host, meters));
         }

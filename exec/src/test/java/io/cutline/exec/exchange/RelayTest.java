@@ -182,7 +182,7 @@ class RelayTest {
     }
 
     /** Its index lies where a real one would. */
-    private static SimulatedScans cluster(int nodes, Branching branching) {
+    static SimulatedScans cluster(int nodes, Branching branching) {
         Map<String, NodeInfo> infos = new TreeMap<>();
         names(nodes).forEach(name -> infos.put(name, new NodeInfo(name, "", "", "", "", true, false)));
         var groups = InitialPlacement.groups(

@@ -2,12 +2,14 @@ package io.cutline.exec.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Mapping;
@@ -61,6 +63,7 @@ final class SimulatedScans {
     final Memory memory = Memory.ofNode(Long.MAX_VALUE);
     final Map<String, Integer> requestsByNode = new TreeMap<>();
     final Map<String, ScanReply.Reason> refusing = new HashMap<>();
+    final Set<String> overloaded = new HashSet<>();
     /** How many more requests a worker takes 80 ms longer over, as one does that has just started. */
     final Map<String, Integer> coldRequests = new HashMap<>();
     /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
@@ -68,7 +71,11 @@ final class SimulatedScans {
     /** A planted bug: workers leave out the last write of the cut. */
     boolean rewindsTooFar;
 
+    /** If present, each worker has one core, and refuses a request that would wait longer than this for it. */
+    Optional<Duration> longestQueue = Optional.empty();
+
     Duration serviceTime = Duration.ofMillis(2);
+    private final Map<String, Long> freeFromNanos = new HashMap<>();
     private final IndexInfo index;
     private final Branching branching;
     private final Map<String, ExchangeManager> dispatchers = new HashMap<>();
@@ -116,7 +123,7 @@ final class SimulatedScans {
     private ExchangeManager startExchanges(SimNode node) {
         var known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
         var exchanges = new ExchangeManager(
-                node,
+                new PeerHealth(node, node),
                 node,
                 new Catalog() {
                     @Override
@@ -153,14 +160,20 @@ final class SimulatedScans {
             boolean forgotten = request.fragment().isEmpty() && (!kept.contains(request.scan()) || fickle());
             kept.add(request.scan());
             boolean cold = coldRequests.merge(name, -1, Integer::sum) >= 0;
+            Duration wait = Duration.ofNanos(Math.max(0, freeFromNanos.getOrDefault(name, 0L) - sim.nowNanos()));
+            if (overloaded.contains(name) || wait.compareTo(longestQueue.orElse(wait)) > 0) {
+                return CompletableFuture.failedFuture(ErrorCode.OVERLOADED.error("its queue is full"));
+            }
+            if (longestQueue.isPresent()) {
+                freeFromNanos.put(name, sim.nowNanos() + wait.plus(serviceTime).toNanos());
+            }
             node.schedule(
-                    serviceTime.plusMillis(cold ? 80 : 0),
-                    () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request)));
+                    wait.plus(serviceTime).plusMillis(cold ? 80 : 0),
+                    () -> reply.complete(forgotten ? new ScanReply.Forgotten() : page(name, request, wait)));
             return reply;
         };
         node.serve(WorkerCalls.SCAN, handler);
         node.serve(WorkerCalls.BULK_SCAN, handler);
-        node.serve(WorkerCalls.PING, (_, ping) -> CompletableFuture.completedFuture(ping));
         node.serve(WorkerCalls.RELEASE, (_, _) -> CompletableFuture.completedFuture(Rpc.Empty.INSTANCE));
         Memory own = Memory.ofNode(Long.MAX_VALUE);
         relayMemory.put(name, own);
@@ -180,7 +193,7 @@ final class SimulatedScans {
         return once && fickle();
     }
 
-    private ScanReply page(String node, ScanRequest request) {
+    private ScanReply page(String node, ScanRequest request, Duration wait) {
         List<Long> rows = new ArrayList<>();
         List<ShardCursor> remaining = new ArrayList<>();
         List<ScanReply.Refusal> refusals = new ArrayList<>();
@@ -212,7 +225,7 @@ final class SimulatedScans {
                 remaining,
                 refusals,
                 false,
-                new ScanReply.Work(rows.size(), serviceTime.toNanos(), serviceTime.toNanos()));
+                new ScanReply.Work(rows.size(), wait.plus(serviceTime).toNanos(), serviceTime.toNanos()));
     }
 
     /** Starts a scan at each interval, and runs until the last has begun. */
@@ -226,6 +239,14 @@ final class SimulatedScans {
             SimNode coordinator = node(coordinators.get());
             coordinator.execute(() -> scan(coordinator));
             sim.run(interval);
+        }
+    }
+
+    /** Keeps this many scans running, as that many clients would. */
+    void loadFrom(int clients, Duration time, Supplier<String> coordinators) {
+        for (long endNanos = sim.nowNanos() + time.toNanos(); sim.nowNanos() < endNanos; ) {
+            load(clients - (started - results.size()), Duration.ZERO, coordinators);
+            sim.run(Duration.ofMillis(1));
         }
     }
 
@@ -257,7 +278,7 @@ final class SimulatedScans {
                 sim.nowNanos());
     }
 
-    private void read(SimNode coordinator, Exchange exchange, List<Long> rows, long startNanos) {
+    private void read(SimNode coordinator, Exchange<Packed> exchange, List<Long> rows, long startNanos) {
         exchange.next().whenComplete((page, failure) -> {
             if (failure == null && page.isPresent()) {
                 for (Batch batch : page.get().unpack(ScanReply.Rows.class).batches()) {

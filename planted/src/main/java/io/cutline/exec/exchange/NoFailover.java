@@ -1,5 +1,6 @@
 package io.cutline.exec.exchange;
 
+import io.cutline.cluster.health.Peer;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.planted.StandIn;
 
@@ -8,7 +9,7 @@ public final class NoFailover {
     private NoFailover() {}
 
     @StandIn(in = Exchange.class)
-    static void failed(WorkerHealth.Peer peer) {
+    static void failed(Peer peer) {
         peer.failed();
         throw new NoReply("of a replica", "and no other was asked");
     }

@@ -1,5 +1,6 @@
-package io.cutline.cluster.relay;
+package io.cutline.cluster.health;
 
+import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;

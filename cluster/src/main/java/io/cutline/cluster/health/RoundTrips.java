@@ -1,4 +1,4 @@
-package io.cutline.cluster.relay;
+package io.cutline.cluster.health;
 
 import java.time.Duration;
 import java.util.ArrayDeque;

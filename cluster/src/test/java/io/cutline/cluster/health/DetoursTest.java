@@ -1,4 +1,4 @@
-package io.cutline.cluster.relay;
+package io.cutline.cluster.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

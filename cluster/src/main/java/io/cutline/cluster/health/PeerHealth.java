@@ -1,6 +1,8 @@
-package io.cutline.cluster.relay;
+package io.cutline.cluster.health;
 
-import io.cutline.cluster.relay.RoundTrips.Spread;
+import io.cutline.cluster.health.RoundTrips.Spread;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -12,13 +14,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * How promptly this node's peers answer pings. Thread-safe.
+ * This node's view of its {@link Peer}s, which queries, writes, cuts and leaders all read. Thread-safe.
  *
- * <p>Slow, lossy, stuttering and silent peers are judged alike, and never by a fixed limit: a peer lags if it takes
+ * <p>The peers that it works with are pinged in turn. Slow, lossy, stuttering and silent peers are judged alike, and never by a fixed limit: a peer lags if it takes
  * several times as long as another does. That other peer is then asked for a second opinion, as in SWIM's indirect
  * probe. If it reaches the laggard promptly the link is at fault, and {@link Detours} goes round it. If not, the
  * laggard is at fault, and loses what it leads. Only speed depends on these verdicts, never an answer.
@@ -35,8 +38,7 @@ public final class PeerHealth {
     private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
 
-    /** A node may lag only because it leads, and look well as soon as it does not. */
-    public static final Duration PROBATION = Duration.ofSeconds(30);
+    private static final int FEW = 5;
 
     /** The nodes on which the caller wants a second opinion. */
     record Ping(List<String> about) {}
@@ -55,7 +57,7 @@ public final class PeerHealth {
     /** Far more than a burst of bulks causes on a sound link. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
-    private static final class Peer {
+    private static final class Pinged {
         final String name;
         final RoundTrips trips = new RoundTrips();
         final RoundTrips writeTrips = new RoundTrips();
@@ -67,30 +69,68 @@ public final class PeerHealth {
         long watchedNanos;
         long pingedInTick;
 
-        Peer(String name) {
+        Pinged(String name) {
             this.name = name;
         }
     }
 
     private final Transport transport;
     private final Scheduler scheduler;
-    private final Map<String, Peer> peers = new TreeMap<>();
-    private final Map<String, Long> blamedNanos = new TreeMap<>();
+    private final Map<String, Pinged> watched = new TreeMap<>();
+    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private ClusterState listed = ClusterState.EMPTY;
+    private long lostNanos;
     private Map<String, Spread> backlogs = Map.of();
     private long ticks;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
-        this.transport = transport;
+        this.transport = new ObservedTransport(transport, node -> peer(node).heard());
         this.scheduler = scheduler;
+        lostNanos = scheduler.nanoTime() - Peer.SETTLING.toNanos();
+        transport.serve(Peer.PROBE, (_, empty) -> CompletableFuture.completedFuture(empty));
         transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
         transport.serve(WRITE_PING, (_, empty) -> CompletableFuture.completedFuture(empty));
         scheduler.repeat(TICK, this::tick);
     }
 
+    /** The transport that everybody should call through, so that each reply counts as a sign of life. */
+    public Transport transport() {
+        return transport;
+    }
+
+    public Peer peer(String node) {
+        Peer known = peers.get(node);
+        return known != null ? known : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler));
+    }
+
+    /** Takes each state of the metadata in turn, for the nodes that it lists as down. */
+    public synchronized void see(ClusterState state) {
+        for (NodeInfo node : state.nodes().values()) {
+            if (!node.up() && listed.isUp(node.name())) {
+                lostNanos = scheduler.nanoTime();
+            }
+            if (!node.up() || peers.containsKey(node.name())) {
+                peer(node.name()).setListedDown(!node.up());
+            }
+        }
+        listed = state;
+    }
+
+    /** Whether no node has gone down lately. A failure uses most of the time that cuts may stop for, so hand-overs wait. */
+    public synchronized boolean isSettled() {
+        return scheduler.nanoTime() - lostNanos >= Peer.SETTLING.toNanos();
+    }
+
+    /** Whether more than a few nodes, and most of those in use, are late with probes. Then the fault is likely to be here. */
+    public boolean mostAreLate() {
+        List<Peer> inUse = peers.values().stream().filter(Peer::isInUse).toList();
+        return inUse.stream().filter(Peer::isLate).count() > Math.max(FEW, inUse.size() / 2);
+    }
+
     /** Has the node pinged for the next several seconds. */
     public synchronized void watch(String node) {
         if (!node.equals(transport.self())) {
-            peers.computeIfAbsent(node, Peer::new).watchedNanos = scheduler.nanoTime();
+            watched.computeIfAbsent(node, Pinged::new).watchedNanos = scheduler.nanoTime();
         }
     }
 
@@ -98,7 +138,7 @@ public final class PeerHealth {
     public synchronized void watchVoters(Collection<String> voters) {
         for (String voter : voters) {
             watch(voter);
-            peer(voter).ifPresent(peer -> peer.sharesAGroup = true);
+            pinged(voter).ifPresent(peer -> peer.sharesAGroup = true);
         }
     }
 
@@ -130,27 +170,30 @@ public final class PeerHealth {
         return 2 * (allies.size() + 1) > voters.size() ? allies : List.of();
     }
 
-    /** For a follower that takes the lead from this node. */
-    public synchronized void blame(String leader) {
-        blamedNanos.put(leader, scheduler.nanoTime());
+    /**
+     * For a follower that takes the lead from this node. It may lag only because it leads, and look well as soon as it does
+     * not. So it has settled only when a whole probation has passed.
+     */
+    public void blame(String leader) {
+        peer(leader).unwellFor(Peer.PROBATION.minus(Peer.SETTLING));
     }
 
     /** Whether a leader may hand over to this voter, without the others taking the lead from it again. */
     public synchronized boolean isFitToLead(String heir, Collection<String> voters) {
-        return !blamedNanos.containsKey(heir)
+        return peer(heir).hasBeenWellFor(Peer.SETTLING)
                 && others(voters, heir).allMatch(fellow -> spread(heir).keepsUpWith(spread(fellow)));
     }
 
     /** The watched peers that lag behind the fastest. */
     synchronized List<String> laggards() {
         Spread best = fastest();
-        return peers.keySet().stream()
+        return watched.keySet().stream()
                 .filter(node -> spread(node).lagsBehind(best))
                 .toList();
     }
 
     private Spread fastest() {
-        return peers.keySet().stream()
+        return watched.keySet().stream()
                 .map(this::spread)
                 .min(Comparator.comparingLong(Spread::highNanos))
                 .orElse(Spread.UNKNOWN);
@@ -159,7 +202,7 @@ public final class PeerHealth {
     /** The watched peers that this one lags behind. */
     synchronized List<String> muchFasterThan(String node) {
         Spread slow = spread(node);
-        return peers.keySet().stream()
+        return watched.keySet().stream()
                 .filter(other -> slow.lagsBehind(spread(other)))
                 .toList();
     }
@@ -178,40 +221,41 @@ public final class PeerHealth {
     }
 
     /** Notes that a call failed, which counts as a ping that did. */
-    synchronized void failed(String node) {
+    public synchronized void failed(String node) {
+        peer(node).failed();
         watch(node);
-        peer(node).ifPresent(peer -> peer.trips.sent(scheduler.nanoTime()).failed());
+        pinged(node).ifPresent(peer -> peer.trips.sent(scheduler.nanoTime()).failed());
     }
 
-    synchronized boolean hasFailed(String node) {
-        return peer(node).filter(peer -> peer.trips.hasFailed()).isPresent();
+    public synchronized boolean hasFailed(String node) {
+        return pinged(node).filter(peer -> peer.trips.hasFailed()).isPresent();
     }
 
     private Stream<String> others(Collection<String> voters, String but) {
         return voters.stream().filter(node -> !node.equals(but) && !node.equals(transport.self()));
     }
 
-    private Optional<Peer> peer(String node) {
-        return Optional.ofNullable(peers.get(node));
+    private Optional<Pinged> pinged(String node) {
+        return Optional.ofNullable(watched.get(node));
     }
 
     private Spread spread(String node) {
-        return peer(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
+        return pinged(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
     }
 
     private Spread writeSpread(String node) {
-        return peer(node)
+        return pinged(node)
                 .map(peer -> peer.writeTrips.spread(scheduler.nanoTime()))
                 .orElse(Spread.UNKNOWN);
     }
 
     private Spread opinion(String holder, String about) {
-        peer(holder).ifPresent(peer -> peer.questions.put(about, scheduler.nanoTime()));
+        pinged(holder).ifPresent(peer -> peer.questions.put(about, scheduler.nanoTime()));
         return lastPong(holder).opinions().getOrDefault(about, Spread.UNKNOWN);
     }
 
     private Pong lastPong(String node) {
-        return peer(node).map(peer -> peer.lastPong).orElse(Pong.NONE);
+        return pinged(node).map(peer -> peer.lastPong).orElse(Pong.NONE);
     }
 
     private synchronized Pong answer(Ping ping) {
@@ -231,13 +275,16 @@ public final class PeerHealth {
     private synchronized List<Runnable> takeTurns() {
         long now = scheduler.nanoTime();
         ticks++;
-        blamedNanos.values().removeIf(since -> now - since > PROBATION.toNanos());
-        peers.values().removeIf(peer -> now - peer.watchedNanos > WATCH_NANOS);
-        peers.values().forEach(peer -> peer.questions.values().removeIf(asked -> now - asked > OPINION_NANOS));
+        Spread best = fastest();
+        Predicate<Pinged> forgotten = peer -> now - peer.watchedNanos > WATCH_NANOS;
+        watched.forEach((node, peer) ->
+                peer(node).setLagging(!forgotten.test(peer) && spread(node).lagsBehind(best)));
+        watched.values().removeIf(forgotten);
+        watched.values().forEach(peer -> peer.questions.values().removeIf(asked -> now - asked > OPINION_NANOS));
         backlogs = new TreeMap<>();
-        peers.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
+        watched.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
-        Predicate<Peer> urgent = peer -> !peer.questions.isEmpty()
+        Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
                 || peer.trips.isInDoubt(now)
                 || (peer.sharesAGroup && peer.writeTrips.isInDoubt(now));
         return Stream.concat(
@@ -249,15 +296,15 @@ public final class PeerHealth {
                 .toList();
     }
 
-    private List<Peer> longestUnpinged(Predicate<Peer> among, int count) {
-        return peers.values().stream()
+    private List<Pinged> longestUnpinged(Predicate<Pinged> among, int count) {
+        return watched.values().stream()
                 .filter(among)
                 .sorted(Comparator.comparingLong(peer -> peer.pingedInTick))
                 .limit(count)
                 .toList();
     }
 
-    private Runnable preparePing(Peer peer, long now) {
+    private Runnable preparePing(Pinged peer, long now) {
         peer.pingedInTick = ticks;
         RoundTrips.Ping timed = peer.trips.sent(now);
         Ping ping = new Ping(List.copyOf(peer.questions.keySet()));
@@ -266,10 +313,13 @@ public final class PeerHealth {
                 peer.lastPong = failure == null ? pong : Pong.NONE;
                 end(timed, failure == null);
             }
+            if (failure != null) {
+                peer(peer.name).missedPing();
+            }
         });
     }
 
-    private Runnable prepareWritePing(Peer peer, long now) {
+    private Runnable prepareWritePing(Pinged peer, long now) {
         RoundTrips.Ping timed = peer.writeTrips.sent(now);
         return () -> transport
                 .call(peer.name, WRITE_PING, Rpc.Empty.INSTANCE, TIMEOUT)

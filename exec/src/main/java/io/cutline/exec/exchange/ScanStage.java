@@ -1,0 +1,281 @@
+package io.cutline.exec.exchange;
+
+import io.cutline.cluster.health.Peer;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.Memory;
+import io.cutline.exec.task.Packed;
+import io.cutline.exec.task.ScanReply;
+import io.cutline.exec.task.ScanRequest;
+import io.cutline.exec.task.Traffic;
+import io.cutline.exec.task.WorkerCalls;
+import io.cutline.plan.physical.ShardCursor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * One scan, spread over the replicas of its shards. A scan of many groups is divided into ranges, and each range goes to a
+ * {@link Relay}. A request has the fragment unless the node keeps it.
+ */
+final class ScanStage implements Stage<Packed> {
+    private static final Limits ON_COORDINATOR = new Limits(2, Duration.ofMillis(250), Duration.ofMillis(3500));
+    /** A relay only leaves the verdict to the coordinator, and should not add much to its wait. */
+    private static final Limits ON_RELAY = new Limits(2, ON_COORDINATOR.hedgeAfter(), Duration.ofSeconds(1));
+
+    /** A relay gets time for a hedge of its own, which costs one request and not a whole range. */
+    private static final int RELAY_PATIENCE = 2;
+
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(15);
+    private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final ExchangeManager exchanges;
+    private final ExchangeManager.Job job;
+    private final ExchangeManager.LocalWorker local;
+    private final FragmentHolders fragmentHolders;
+    private final LatencyTracker latency;
+    /** What this node was asked, if it is a relay. */
+    private final Optional<ScanRequest> above;
+
+    /** As of when the splits last got their nodes. */
+    private IndexInfo index;
+
+    private Duration timeout = FIRST_TIMEOUT;
+    private boolean shadowed;
+    private volatile boolean ordered;
+
+    ScanStage(
+            ExchangeManager exchanges,
+            ExchangeManager.Job job,
+            ExchangeManager.LocalWorker local,
+            FragmentHolders fragmentHolders,
+            Optional<ScanRequest> above) {
+        this.local = local;
+        this.exchanges = exchanges;
+        this.job = job;
+        this.fragmentHolders = fragmentHolders;
+        this.above = above;
+        index = job.index();
+        latency = exchanges.latency(job.shape());
+        above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
+        ordered = above.filter(ScanRequest::ordered).isPresent()
+                || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
+    }
+
+    boolean isOrdered() {
+        return ordered;
+    }
+
+    @Override
+    public String name() {
+        return "index " + index.name();
+    }
+
+    @Override
+    public Limits limits() {
+        return above.isPresent() ? ON_RELAY : ON_COORDINATOR;
+    }
+
+    @Override
+    public List<Split> splits() {
+        return exchanges.splits.of(job, above.isPresent());
+    }
+
+    /**
+     * Replicas may move and groups divide while the scan runs. And a coordinator asks the replicas itself for a range that
+     * no relay could finish.
+     */
+    @Override
+    public void revise(List<Split> unfinished) {
+        IndexInfo current = exchanges.current(index.name(), index.uuid()).orElse(index);
+        if (!current.groups().equals(index.groups())) {
+            unfinished.forEach(
+                    split -> split.setNodes(current.groupOf(split.homeShard()).readers()));
+        }
+        index = current;
+        for (int i = unfinished.size() - 1; i >= 0; i--) {
+            Split split = unfinished.get(i);
+            if (split.isRange() ? above.isEmpty() && split.isSpent() : split.isIdle() && !liesInItsGroup(split)) {
+                unfinished.addAll(Splits.byGroup(index, unfinished.remove(i).cursors(), above.isPresent()));
+            }
+        }
+    }
+
+    private boolean liesInItsGroup(Split split) {
+        return index.groupOf(split.homeShard()).holds(split.cursors().getLast().shard());
+    }
+
+    @Override
+    public boolean assign(List<Split> splits, BiConsumer<String, List<Split>> send) {
+        ReplicaSelector selector = new ReplicaSelector(exchanges, latency);
+        boolean all = selector.addAll(splits);
+        selector.forEachRequest(send);
+        if (!shadowed) {
+            shadowed = true;
+            selector.onTrial().forEach(node -> exchanges.shadowTraffic.offer(node, job, latency));
+        }
+        return all;
+    }
+
+    @Override
+    public Task<Packed> send(String node, List<Split> splits, List<ShardCursor> cursors, int splitsLeft) {
+        var holder = new FragmentHolders.Holder(node, splits.getFirst().isRange());
+        Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
+        var request = new ScanRequest(job.id(), fragment, cursors, ordered, timeout.toMillis(), pageShare(splitsLeft));
+        // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
+        if (job.fragment().isLarge()) {
+            fragmentHolders.add(holder);
+        }
+        return new Scan(holder, request);
+    }
+
+    /** Rows that a relay cannot merge must fit its own page together. Others are tried whole, as an overflow is dear. */
+    private int pageShare(int splitsLeft) {
+        return above.map(
+                        request -> request.pageShare() * (ordered || job.merge().isEmpty() ? splitsLeft : 1))
+                .orElse(1);
+    }
+
+    private boolean isBulk() {
+        return ordered || job.fragment().isLarge();
+    }
+
+    private CompletableFuture<ScanReply> call(FragmentHolders.Holder to, ScanRequest request) {
+        if (to.relay()) {
+            var relayed = new Relay.Request(request, index.name(), index.uuid(), job.shape(), job.merge());
+            return exchanges.transport.call(to.node(), isBulk() ? Relay.BULK_SCAN : Relay.SCAN, relayed, timeout);
+        }
+        return to.node().equals(exchanges.transport.self())
+                ? local.scan(request)
+                : exchanges.transport.call(
+                        to.node(), isBulk() ? WorkerCalls.BULK_SCAN : WorkerCalls.SCAN, request, timeout);
+    }
+
+    @Override
+    public boolean charge(Memory pages, long bytes) {
+        pages.add(bytes);
+        return true;
+    }
+
+    /** A relay may be asked for another page, so its workers keep the fragment for as long as it does. */
+    @Override
+    public void end() {
+        if (above.isEmpty()) {
+            fragmentHolders.release();
+        }
+    }
+
+    private final class Scan implements Task<Packed> {
+        private final FragmentHolders.Holder to;
+        private final ScanRequest request;
+        private final CompletableFuture<ScanReply> reply;
+
+        Scan(FragmentHolders.Holder to, ScanRequest request) {
+            this.to = to;
+            this.request = request;
+            reply = call(to, request);
+        }
+
+        @Override
+        public CompletableFuture<?> reply() {
+            return reply;
+        }
+
+        @Override
+        public Outcome<Packed> outcome() {
+            return switch (reply.resultNow()) {
+                case ScanReply.Page page -> outcome(page, false);
+                case ScanReply.Relayed relayed -> outcome(relayed.page(), relayed.givenUp());
+                case ScanReply.Forgotten _ -> {
+                    fragmentHolders.remove(to);
+                    yield new Resend<>();
+                }
+            };
+        }
+
+        private Outcome<Packed> outcome(ScanReply.Page page, boolean givenUp) {
+            // A cursor may now lie inside a shard, and only an ordered scan can start there.
+            if (page.overflowed()) {
+                ordered = true;
+            }
+            if (!page.remaining().isEmpty()) {
+                fragmentHolders.add(to);
+            }
+            return new Page<>(page.rows(), page.rows().size(), page.remaining(), page.refusals(), givenUp);
+        }
+
+        @Override
+        public Traffic measure(Traffic before, long tookNanos) {
+            return reply.resultNow() instanceof ScanReply.Relayed relayed
+                    ? measure(relayed.page(), before, tookNanos).plus(relayed.below())
+                    : measure((ScanReply.Page) reply.resultNow(), before, tookNanos);
+        }
+
+        private Traffic measure(ScanReply.Page page, Traffic before, long tookNanos) {
+            List<ShardCursor> asked = request.cursors();
+            ScanReply.Work work = page.work();
+            Peer peer = exchanges.health.peer(to.node());
+            if (page.refusals().isEmpty()) {
+                peer.delayed(Math.max(0, tookNanos - work.cpuNanos()));
+                if (!to.relay()) {
+                    long queuedNanos = work.busyNanos() - work.cpuNanos();
+                    peer.queued(queuedNanos);
+                    exchanges.usualWait.record(queuedNanos);
+                }
+                tracker().record(work, asked.size(), tookNanos);
+            } else {
+                peer.delayed(tookNanos + REFUSAL_NANOS);
+            }
+            var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
+            return before.received(page.rows().encodedSize(), work.docsVisited(), slowest);
+        }
+
+        @Override
+        public long bytesSent() {
+            return request.fragment().map(Packed::size).orElse(0);
+        }
+
+        @Override
+        public OptionalLong patienceNanos() {
+            long nanos = tracker()
+                    .patienceNanos(request.cursors().size(), job.fragment().size());
+            return OptionalLong.of(to.relay() ? RELAY_PATIENCE * nanos : nanos);
+        }
+
+        /** Relays have a pace of their own, and another at each level. */
+        private LatencyTracker tracker() {
+            return to.relay()
+                    ? exchanges.latency(Objects.hash(
+                            job.shape(),
+                            Integer.numberOfLeadingZeros(job.cursors().size())))
+                    : latency;
+        }
+
+        /** No timeout suits every scan, so one that runs out on a live node is taken to have been too short. */
+        @Override
+        public boolean extendTimeout(long tookNanos) {
+            if (tookNanos <= TimeUnit.MILLISECONDS.toNanos(request.timeoutMillis()) * 0.99) {
+                return false;
+            }
+            timeout = Duration.ofMillis(Math.max(timeout.toMillis(), 4 * request.timeoutMillis()));
+            return true;
+        }
+
+        /** A relay cannot spill what it merges, and the coordinator can. */
+        @Override
+        public boolean isNodesOwn(CutlineException error) {
+            return to.relay() && error.code() == ErrorCode.OUT_OF_MEMORY;
+        }
+
+        @Override
+        public void abandoned() {
+            fragmentHolders.addPossible(to);
+        }
+    }
+}
