@@ -3,6 +3,7 @@ package io.cutline.tools.util;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Locale;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,7 @@ public final class Commands {
     public static void runAndExit(CommandLine commands, String[] arguments) {
         Locale.setDefault(Locale.ROOT);
         System.exit(commands.setCaseInsensitiveEnumValuesAllowed(true)
+                .registerConverter(Path.class, LocalPath::parse)
                 .setExecutionExceptionHandler((thrown, _, _) -> explain(thrown))
                 .execute(arguments));
     }

@@ -1,4 +1,4 @@
-package io.cutline.harness;
+package io.cutline.tools.util;
 
 import java.nio.file.Path;
 import java.util.regex.Pattern;
