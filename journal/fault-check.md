@@ -131,6 +131,40 @@ that were meant, and stopped it for 0.9 s. It now uses one command, and 1.3 s. `
 
 The slack for timed writes, 25 ms at the median and 100 ms at p90, was chosen before any run, as well under the 400 ms of delay. The promise gives no number.
 
+## Promise 9
+
+The check runs on its nodes' machine, of any size, so a flood can have no fixed rate, and its client must be cheap. Harborline's joins take a few milliseconds on `small`, so
+four times their capacity would have needed thousands of connections, and measured the client. The flood's join has 8 million pairs and one row for an answer, and 8 cores
+serve about 22 a second. That also makes Harborline's joins the light ones, which the promise puts first. A flood of new documents would have outgrown heaps of 1 GB,
+and one of rewrites leaves no trace of what was refused. So a bulk is 500 rewrites between two new documents. Neither alternative was built.
+
+`stalled-clients` at first passed on nodes that were known to be at fault (seed 213). Harborline's joins need too little memory to miss any. With
+one query that needs much, 58 of its 58 runs were refused (seed 215). That run also showed that only 11 of the 225 cursors had been let in, since the sorting ones took all
+the memory first. They now come last. `wipe-in-flood` has never failed: the old nodes answered no query in time, and recovered all the same.
+
+## Changes to fault tests, read by someone who did not make them
+
+These are the changes from c8af770 to 7789aef.
+
+| change | verdict |
+| --- | --- |
+| `loss` backs off exponentially | Stricter. The first wait is as likely and as long as before, and more may follow. |
+| The HTTP probe keeps its connection | Stricter. Its client may reconnect unseen, which could raise a false alarm and cannot hide a step back. |
+| `broken-link` excuses one end | Stricter. It excused every node. |
+| `stutter`, and the other long faults | New. |
+| Fields that are mapped late, in `--beside schema` | Stricter. NULLs are now compared. |
+| `Rig`, `Storm`, `Roles`, `Dataset`, `Schedule` | The same. The draws are from the same lists in the same order, and the streams keep their numbers. `Rig` founds a cluster only at its first start, so a wiped node gets no help. |
+| `FaultCheckTest` and `CausalChainTest` plant by an agent | The same. They demand a violation, so an agent that did nothing would fail them. All eleven bugs were caught again (seed 214). |
+| `ExchangeTest` | The same faults, seeds and bounds. Its planted bug is the same expression, now in the simulated worker. |
+| `CutWorld` | The same assertions. Followers in it now replace a lagging leader, by the real rule over a model of the election, so the real election is left to `TakeoverTest`. |
+| `CutServiceTest` isolates n1, where it blocked one link | As strict. Cuts now go round one link, so n1 would no longer be cut off. `SlowNodeTest` has that link. A third story still blocks one link, and still fails when the wait for every node is taken out. |
+| `RecoveryTest`, `AdminTest` | The same. `checkpointNow` no longer waits, so they wait for it. |
+| The shard's `Model`, `Draws` and property tests | Stricter. More kinds of bad value, five times as often, and changes between two readers are compared too. The model expects other values in fields that are mapped late, as the interface now says. |
+| `TakeoverTest` has an election timeout of 3 s, from 0.5 | Stricter in two stories, where no ordinary election can now do the takeover's work. **Weaker in the third,** which watches for 3 s that a slow follower causes no election: none could have come in that time. It has 0.5 s again. |
+
+One new short run was weak as first written. With faults of 3 s, the absent node was back before the deletion was done, and the nodes of c8af770 passed both `recreate`
+faults. The node now stays away until the index has been made again, for up to 20 s, and those nodes fail.
+
 ## What was wrong with the check
 
 - When a cluster did not recover, the record was judged while writes were still under way. With seed 62 a `GET` and a query had
