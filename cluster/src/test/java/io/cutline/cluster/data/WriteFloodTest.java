@@ -2,7 +2,7 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.relay.PeerHealth;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
