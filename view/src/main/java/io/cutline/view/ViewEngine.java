@@ -22,7 +22,7 @@ public final class ViewEngine implements Engine, AutoCloseable {
     final QueryEngine.Host host;
     final ViewOwners owners;
     final RecentRuns sightings = new RecentRuns();
-    private final ViewSettings settings;
+    final ViewSettings settings;
     private final ViewOwner owner;
 
     /** @param retain keeps some numbers readable on every replica for a good deal longer than it takes to be called again */

@@ -3,6 +3,7 @@ package io.cutline.view;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -14,23 +15,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One repeated query on its owner: the answer, if it pays to keep one, and the choice between building, patching and declining. Thread-safe. */
+/**
+ * One repeated query on its owner: the view, if it pays to keep one, and the choice between building, patching and declining.
+ * An asker waits only for a patch that should be cheaper than its query. For any other work it is declined first, and the work
+ * is done for those who ask later. Thread-safe.
+ */
 final class ViewEntry {
     private static final Logger LOG = LoggerFactory.getLogger(ViewEntry.class);
-    private static final long LEAST_REST_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final long MOST_REST_NANOS = Duration.ofMinutes(10).toNanos();
 
-    /** What patches have saved, or lost, counts up to this many ordinary runs. */
-    private static final int CREDIT_IN_RUNS = 4;
+    /** The wait before a view that was dropped is built again. It grows each time, until a view has paid. */
+    private static final long LEAST_BACKOFF_NANOS = Duration.ofSeconds(4).toNanos();
 
-    /** A query may stop early where a build cannot, so a build gets only this long and the time of some ordinary runs. */
-    private static final Duration LEAST_BUILD_TIME = Duration.ofSeconds(3);
+    private static final long MOST_BACKOFF_NANOS = Duration.ofMinutes(10).toNanos();
+    private static final int BACKOFF_GROWTH = 4;
 
-    private static final int BUILD_TIME_IN_RUNS = 4;
+    /** The wait is also at least this many times as long as the work that failed. */
+    private static final int BACKOFF_PER_TIME_WASTED = 20;
+
+    /** What patches have saved counts up to this many ordinary runs. A view that has lost as much is dropped. */
+    private static final int CREDIT_IN_RUNS = 8;
+
+    /** A patch that came too late for its asker counts as losing this many, so a view goes if more than one in five do. */
+    private static final int LATE_IN_RUNS = 4;
+
+    /** A query may stop early where a view cannot, so a build or a patch gets only this long and the time of some ordinary runs. */
+    private static final Duration LEAST_TIME = Duration.ofSeconds(3);
+
+    private static final int TIME_IN_RUNS = 4;
 
     private record Kept(MaterializedView answer, Memory memory, long cutId, Map<Fragment.Target, Numbers> numbers) {}
 
@@ -43,51 +59,77 @@ final class ViewEntry {
     /** Null while there is none. */
     private volatile Kept kept;
 
+    /** Those of the cut that a build is reading. Its asker, who held the lease, may have left. */
+    private volatile Map<Fragment.Target, Numbers> reading = Map.of();
+
     private volatile long askedNanos;
     private long askedAtWrites;
     private long credit;
-    private long restNanos;
-    private long restUntilNanos;
+    private long backoffNanos = LEAST_BACKOFF_NANOS;
+    private long nextBuildNanos;
     private boolean closed;
 
     ViewEntry(ViewOwner owner, Engine.Query query) {
         this.owner = owner;
         plan = query.plan();
         askedNanos = owner.clock.nanoTime();
-        restUntilNanos = askedNanos;
+        nextBuildNanos = askedNanos;
     }
 
-    /** @param wanted is done once nobody waits */
-    ViewRequest.Reply answer(ViewRequest repeat, CompletableFuture<?> wanted) {
-        lock.lock();
+    /**
+     * May block for long after it has declined through {@code reply}. What it then gives is for nobody.
+     *
+     * @param reply is done once the asker no longer waits
+     */
+    ViewRequest.Reply answer(ViewRequest repeat, CompletableFuture<ViewRequest.Reply> reply) {
+        askedNanos = owner.clock.nanoTime();
+        if (!awaitTurn(repeat)) {
+            return new ViewRequest.Declined("its answer is being built or patched for others");
+        }
+        long startNanos = owner.clock.nanoTime();
         try {
-            askedNanos = owner.clock.nanoTime();
             Map<Fragment.Target, Numbers> numbers = new HashMap<>();
             for (IndexInfo index : repeat.query().indices().values()) {
                 numbers.put(
                         new Fragment.Target(index), Numbers.of(repeat.query().cut(), index));
                 owner.changefeed(index).noteAsker(this);
             }
-            if (closed || wanted.isDone()) {
+            if (closed || reply.isDone()) {
                 return new ViewRequest.Declined("it was not asked in time");
             }
-            return kept == null ? build(repeat, numbers, wanted) : patch(repeat, numbers, wanted);
+            return kept == null ? build(repeat, numbers, reply) : patch(repeat, numbers, reply);
         } catch (RuntimeException e) {
-            return fail(CutlineException.of(e));
+            return fail(CutlineException.of(e), owner.clock.nanoTime() - startNanos);
         } catch (Error e) {
             drop();
             throw e;
         } finally {
+            reading = Map.of();
             askedAtWrites = Math.max(askedAtWrites, Numbers.writes(repeat.query()));
             lock.unlock();
         }
     }
 
+    /** Takes the lock. Nobody queues behind a build. */
+    private boolean awaitTurn(ViewRequest repeat) {
+        if (owner.settings.eager()) {
+            lock.lock();
+            return true;
+        }
+        try {
+            return lock.tryLock(kept == null ? 0 : repeat.patience().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
     private ViewRequest.Reply build(
-            ViewRequest repeat, Map<Fragment.Target, Numbers> numbers, CompletableFuture<?> wanted) {
+            ViewRequest repeat, Map<Fragment.Target, Numbers> numbers, CompletableFuture<ViewRequest.Reply> reply) {
+        assert lock.isHeldByCurrentThread();
         long writes = Numbers.writes(repeat.query())
                 - Math.max(askedAtWrites, repeat.last().writes());
-        if (!owner.settings.eager() && askedNanos - restUntilNanos < 0) {
+        if (!owner.settings.eager() && owner.clock.nanoTime() - nextBuildNanos < 0) {
             return new ViewRequest.Declined("keeping its answer has lately failed, or has not paid");
         }
         if (isDearer(writes, repeat, 0.5)) {
@@ -96,20 +138,25 @@ final class ViewEntry {
         if (!owner.hasRoomFor(0)) {
             return new ViewRequest.Declined("cutline.view_memory is used up");
         }
+        if (!owner.builds.tryAcquire()) {
+            return new ViewRequest.Declined("other answers are being built");
+        }
+        reading = numbers;
         Memory memory = owner.memory.part();
-        try (ViewRefresh work = new ViewRefresh(owner, repeat.query(), Map.of(), Long.MAX_VALUE, wanted)) {
+        try (ViewRefresh work = begin(repeat, Long.MAX_VALUE, reply)) {
             if (!owner.settings.eager()) {
-                work.stopAfter(LEAST_BUILD_TIME.plusNanos(
-                        BUILD_TIME_IN_RUNS * repeat.last().tookNanos()));
+                reply.complete(new ViewRequest.Declined("its answer is being built, for later repeats"));
             }
-            kept = new Kept(
-                    new MaterializedView(plan, work, memory),
-                    memory,
-                    repeat.query().cut().id(),
-                    numbers);
+            Priority priority = reply.isDone() ? Priority.BACKGROUND : Priority.NORMAL;
+            MaterializedView view = CompletableFuture.supplyAsync(
+                            () -> new MaterializedView(plan, work, memory),
+                            owner.engine.cpu().executor(priority))
+                    .join();
+            kept = new Kept(view, memory, repeat.query().cut().id(), numbers);
             credit = 0;
             return answered(work, Execution.Reuse.BUILT, "Kept: " + memory.used() + " bytes");
         } finally {
+            owner.builds.release();
             if (kept == null) {
                 memory.close();
             }
@@ -117,7 +164,8 @@ final class ViewEntry {
     }
 
     private ViewRequest.Reply patch(
-            ViewRequest repeat, Map<Fragment.Target, Numbers> numbers, CompletableFuture<?> wanted) {
+            ViewRequest repeat, Map<Fragment.Target, Numbers> numbers, CompletableFuture<ViewRequest.Reply> reply) {
+        assert lock.isHeldByCurrentThread();
         Kept old = kept;
         long ahead = Numbers.writes(repeat.query())
                 - old.numbers().values().stream().mapToLong(Numbers::writes).sum();
@@ -126,24 +174,45 @@ final class ViewEntry {
             return new ViewRequest.Declined("the answer that is kept is too far ahead of this query's cut");
         }
         if (isDearer(writes, repeat, 2)) {
-            drop();
-            return new ViewRequest.Declined("too much has been written since it last ran");
+            throw ErrorCode.OVERLOADED.error("too much has been written since it last ran");
+        }
+        if (isDearer(writes, repeat, 1)) {
+            reply.complete(new ViewRequest.Declined("its answer is being patched, for later repeats"));
         }
         boolean same = numbers.keySet().stream()
                 .allMatch(index -> numbers.get(index).isSame(old.numbers().get(index)));
         long run = repeat.last().cost();
-        long most = owner.settings.eager() ? Long.MAX_VALUE : (CREDIT_IN_RUNS + 1) * run + credit;
-        try (ViewRefresh work = new ViewRefresh(owner, repeat.query(), old.numbers(), most, wanted)) {
+        long most = owner.settings.eager() ? Long.MAX_VALUE : CREDIT_IN_RUNS * run + Math.min(0, credit);
+        try (ViewRefresh work = begin(repeat, most, reply)) {
             if (!same) {
                 old.answer().advance(work);
             }
             kept = new Kept(old.answer(), old.memory(), repeat.query().cut().id(), numbers);
-            credit = Math.min(CREDIT_IN_RUNS * run, credit + run - work.cost());
-            restNanos = credit == CREDIT_IN_RUNS * run ? 0 : restNanos;
+            settle(reply.isDone() ? -LATE_IN_RUNS * run - work.cost() : run - work.cost(), run);
             return answered(
                     work,
                     same ? Execution.Reuse.UNCHANGED : Execution.Reuse.PATCHED,
                     "From cut " + old.cutId() + ": writes=" + writes + ", " + work.summary());
+        }
+    }
+
+    /** The work has a limit of time, and outlives its asker. An eager view's has none, so it ends with its asker. */
+    private ViewRefresh begin(ViewRequest repeat, long mostCost, CompletableFuture<?> reply) {
+        ViewRefresh work = new ViewRefresh(owner, repeat.query(), numbers(), mostCost);
+        if (owner.settings.eager()) {
+            work.stopWhen(reply);
+        } else {
+            work.stopAfter(LEAST_TIME.plusNanos(TIME_IN_RUNS * repeat.last().tookNanos()));
+        }
+        return work;
+    }
+
+    private void settle(long saved, long run) {
+        credit = Math.min(CREDIT_IN_RUNS * run, credit + saved);
+        if (credit == CREDIT_IN_RUNS * run) {
+            backoffNanos = LEAST_BACKOFF_NANOS;
+        } else if (credit <= -CREDIT_IN_RUNS * run && !owner.settings.eager()) {
+            throw ErrorCode.OVERLOADED.error("patching its answer is slower than running it");
         }
     }
 
@@ -161,16 +230,17 @@ final class ViewEntry {
         return new ViewRequest.Answered(kept.answer().rows(), work.stats().with(how), List.of("  " + analysis));
     }
 
-    /** A patch that failed has left the answer half changed. Each failure doubles the wait before the next try. */
-    private ViewRequest.Reply fail(CutlineException failure) {
+    /** A patch that failed has left the view half changed. */
+    private ViewRequest.Reply fail(CutlineException failure, long wastedNanos) {
         if (failure.code() == ErrorCode.INTERNAL) {
             LOG.warn("Keeping an answer failed", failure);
         } else {
             LOG.debug("An answer was dropped", failure);
         }
         drop();
-        restUntilNanos = owner.clock.nanoTime() + restNanos;
-        restNanos = Math.clamp(2 * restNanos, LEAST_REST_NANOS, MOST_REST_NANOS);
+        nextBuildNanos = owner.clock.nanoTime()
+                + Math.clamp(BACKOFF_PER_TIME_WASTED * wastedNanos, backoffNanos, MOST_BACKOFF_NANOS);
+        backoffNanos = Math.min(BACKOFF_GROWTH * backoffNanos, MOST_BACKOFF_NANOS);
         return new ViewRequest.Declined(failure.getMessage());
     }
 
@@ -181,10 +251,10 @@ final class ViewEntry {
         }
     }
 
-    /** The numbers of the answer that is kept, if any. */
+    /** The numbers of the view that is kept, or else of one that is being built, if any. */
     Map<Fragment.Target, Numbers> numbers() {
         Kept now = kept;
-        return now == null ? Map.of() : now.numbers();
+        return now == null ? reading : now.numbers();
     }
 
     /** Never waits. */

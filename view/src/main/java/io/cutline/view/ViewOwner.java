@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,9 @@ import java.util.concurrent.TimeUnit;
 final class ViewOwner implements AutoCloseable {
     private static final int MOST_ENTRIES = 4096;
     private static final int MOST_THREADS = 512;
+
+    /** A node that becomes the owner of many queries at once builds their views a few at a time, as they are asked again. */
+    private static final int MOST_BUILDS = 2;
 
     /** Long enough for a dashboard that refreshes every minute. Shards keep their old rows for as long. */
     private static final Duration KEPT_UNUSED = Duration.ofSeconds(90);
@@ -41,6 +45,7 @@ final class ViewOwner implements AutoCloseable {
     final Scheduler clock;
     final ViewSettings settings;
     final Memory memory;
+    final Semaphore builds;
     private final Memory changefeedMemory;
     private final Map<ByteBuffer, ViewEntry> entries = new ConcurrentHashMap<>();
     private final Map<Fragment.Target, Changefeed> changefeeds = new ConcurrentHashMap<>();
@@ -57,6 +62,7 @@ final class ViewOwner implements AutoCloseable {
         this.engine = engine;
         this.clock = clock;
         this.settings = settings;
+        builds = new Semaphore(settings.eager() ? MOST_THREADS : MOST_BUILDS);
         memory = Memory.of(settings.pool()).part();
         changefeedMemory = Memory.of(settings.pool()).part();
         settings.pool().addRevoker(this::revoke);
@@ -65,13 +71,19 @@ final class ViewOwner implements AutoCloseable {
         }
     }
 
-    /** Cancelling the future stops the work. */
+    /** Unless views are eager, the reply comes within the asker's patience. */
     CompletableFuture<ViewRequest.Reply> answer(ViewRequest repeat) {
         CompletableFuture<ViewRequest.Reply> reply = new CompletableFuture<>();
+        reply.thenAccept(this::count);
+        if (!settings.eager()) {
+            Scheduler.Timer limit = clock.schedule(
+                    repeat.patience(),
+                    () -> reply.complete(new ViewRequest.Declined("patching its answer takes longer than running it")));
+            reply.whenComplete((_, _) -> limit.cancel());
+        }
         try {
             threads.execute(() -> answer(repeat, reply));
         } catch (RejectedExecutionException _) {
-            answers.get(Execution.Reuse.NONE).increment();
             reply.complete(new ViewRequest.Declined("it is too busy"));
         }
         return reply;
@@ -83,17 +95,18 @@ final class ViewOwner implements AutoCloseable {
             ViewEntry entry = entries.size() < MOST_ENTRIES
                     ? entries.computeIfAbsent(key, _ -> new ViewEntry(this, repeat.query()))
                     : entries.get(key);
-            ViewRequest.Reply given =
-                    entry == null ? new ViewRequest.Declined("it keeps too many answers") : entry.answer(repeat, reply);
-            answers.get(
-                            given instanceof ViewRequest.Answered rows
-                                    ? rows.stats().reuse()
-                                    : Execution.Reuse.NONE)
-                    .increment();
-            reply.complete(given);
+            reply.complete(
+                    entry == null
+                            ? new ViewRequest.Declined("it keeps too many answers")
+                            : entry.answer(repeat, reply));
         } catch (RuntimeException | Error e) {
             reply.completeExceptionally(CutlineException.of(e));
         }
+    }
+
+    private void count(ViewRequest.Reply reply) {
+        answers.get(reply instanceof ViewRequest.Answered rows ? rows.stats().reuse() : Execution.Reuse.NONE)
+                .increment();
     }
 
     Changefeed changefeed(IndexInfo index) {

@@ -3,6 +3,7 @@ package io.cutline.view;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.memory.Memory;
@@ -44,27 +45,25 @@ final class ViewRefresh implements Pass, AutoCloseable {
     private long changes;
     private int runs;
 
-    /** @param wanted is done once nobody waits */
-    ViewRefresh(
-            ViewOwner owner,
-            Engine.Query query,
-            Map<Fragment.Target, Numbers> old,
-            long mostCost,
-            CompletableFuture<?> wanted) {
+    ViewRefresh(ViewOwner owner, Engine.Query query, Map<Fragment.Target, Numbers> old, long mostCost) {
         this.owner = owner;
         this.query = query;
         this.old = old;
         this.mostCost = mostCost;
-        wanted.whenComplete((_, _) -> stop(ErrorCode.CANCELLED, "the query was cancelled"));
         memory = owner.memory.part();
         Map<String, Long> noDocuments = new TreeMap<>();
         query.indices().keySet().forEach(index -> noDocuments.put(index, 0L));
         stats = new Execution.Stats(0, noDocuments, 0, 0, 0, 0);
     }
 
+    /** @param wanted is done once nobody waits */
+    void stopWhen(CompletableFuture<?> wanted) {
+        wanted.whenComplete((_, _) -> stop(ErrorCode.CANCELLED, "the query was cancelled"));
+    }
+
     void stopAfter(Duration time) {
         deadline = owner.clock.schedule(
-                time, () -> stop(ErrorCode.OVERLOADED, "building its answer takes far longer than running it"));
+                time, () -> stop(ErrorCode.OVERLOADED, "keeping its answer takes far longer than running it"));
     }
 
     private void stop(ErrorCode code, String reason) {
@@ -130,6 +129,7 @@ final class ViewRefresh implements Pass, AutoCloseable {
 
     @Override
     public void handle(long rows) {
+        CpuScheduler.checkpoint();
         if (stopped.isDone()) {
             throw stopped.join();
         }

@@ -5,6 +5,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Tag;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -21,6 +22,11 @@ public record ViewRequest(Engine.Query query, Run last) {
      * @param writes that its cut held
      */
     public record Run(long cost, long tookNanos, long writes) {}
+
+    /** How long the asker should wait for a patch: about as long as its query takes without one. */
+    Duration patience() {
+        return Duration.ofMillis(2).plusNanos(last.tookNanos());
+    }
 
     public sealed interface Reply {}
 

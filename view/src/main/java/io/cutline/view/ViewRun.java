@@ -75,8 +75,13 @@ final class ViewRun implements Execution {
             String owner = engine.owners
                     .of(bound.orElseThrow())
                     .orElse(engine.host.transport().self());
+            long askedNanos = engine.host.scheduler().nanoTime();
             switch (ask(owner, new ViewRequest(bound.orElseThrow().query(), last.get()))) {
                 case ViewRequest.Answered rows -> {
+                    long nowNanos = engine.host.scheduler().nanoTime();
+                    if (!engine.settings.eager()) {
+                        engine.sightings.noteAnswer(bound.orElseThrow().localHash(), nowNanos - askedNanos, nowNanos);
+                    }
                     answered = rows;
                     answer = rows.rows().iterator();
                     notes = Stream.concat(
@@ -137,9 +142,12 @@ final class ViewRun implements Execution {
 
     private void note(BoundQuery known) {
         if (plainBytes <= MOST_ANSWER_BYTES) {
-            long tookNanos = engine.host.scheduler().nanoTime() - plainSinceNanos;
+            long nowNanos = engine.host.scheduler().nanoTime();
             long cost = ViewCosts.of(plain.stats(), query.indices().size());
-            engine.sightings.note(known.localHash(), new ViewRequest.Run(cost, tookNanos, Numbers.writes(query)));
+            engine.sightings.note(
+                    known.localHash(),
+                    new ViewRequest.Run(cost, nowNanos - plainSinceNanos, Numbers.writes(query)),
+                    nowNanos);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.view;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -13,12 +14,15 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.Execution.Reuse;
 import io.cutline.exec.coordinator.Plans;
 import io.cutline.exec.coordinator.TestCluster;
+import io.cutline.exec.task.Fragment;
 import io.cutline.exec.task.ScanReply;
+import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.logical.Plan;
 import io.cutline.shard.Write;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a repeat costs, and the cases in which patching naively would be wrong. Each answer is compared with an ordinary run's. */
 @Timeout(120)
 class ViewTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final String ASKER = "n3";
     private static final Plan JOINED =
             Plans.join(Plan.Join.Kind.INNER, Plans.scan("orders", 1_000_000), Plans.scan("suppliers", 50));
@@ -236,7 +241,7 @@ class ViewTest {
 
     /** The query needs only the last few orders, and its kept answer a count of ten billion pairs. */
     @Test
-    void aBuildThatTakesFarLongerThanItsQueryIsGivenUp() throws IOException {
+    void aBuildThatTakesFarLongerThanItsQueryHoldsUpNoAskerAndIsGivenUp() throws IOException {
         cluster = new ViewCluster(folder, TestCluster.SETTINGS, new ViewSettings(1 << 30, 4, false));
         create("orders", 100_000);
         Plan orders = Plans.scan("orders", 1_000_000);
@@ -245,12 +250,35 @@ class ViewTest {
                 new Plan.Join(Plan.Join.Kind.INNER, orders, orders, List.of(), less),
                 List.of(),
                 List.of(new AggregateCall(AggregateCall.Kind.MAX, Type.INTEGER, List.of(3), false, -1)));
-        ask(highest);
-        try (Execution again = cluster.repeat(ASKER, highest, List.of(), cluster.cut())) {
-            assertThat(TestCluster.rows(again)).containsExactly(List.of(99_999L));
-            assertThat(again.analysis()).anyMatch(line -> line.endsWith("takes far longer than running it"));
-        }
+        await().atMost(PATIENCE).until(() -> ask(highest).reuse() == Reuse.NONE && cluster.viewBytes() > 0);
+        await().atMost(PATIENCE).until(() -> cluster.viewBytes() == 0);
+        await().atMost(PATIENCE).until(() -> {
+            try (Execution again = cluster.repeat(ASKER, highest, List.of(), cluster.cut())) {
+                assertThat(TestCluster.rows(again)).containsExactly(List.of(99_999L));
+                return again.analysis().getLast().endsWith("has lately failed, or has not paid");
+            }
+        });
         assertThat(cluster.viewBytes()).isZero();
+    }
+
+    @Test
+    void aViewIsBuiltForLaterAskersAndNoneWaitsForAPatchThatStalls() throws IOException {
+        start(new ViewSettings(1 << 30, 1, false));
+        await().atMost(PATIENCE).until(() -> {
+            Reuse reuse = ask(COUNT).reuse();
+            assertThat(reuse).isNotEqualTo(Reuse.BUILT);
+            return reuse == Reuse.UNCHANGED;
+        });
+
+        put("suppliers", 90, "s90", 1);
+        AtomicInteger swallowed = new AtomicInteger();
+        cluster.network.swallowRequests(request -> request instanceof ScanRequest scan
+                && scan.fragment()
+                        .flatMap(packed -> packed.unpack(Fragment.class).scan().since())
+                        .isPresent()
+                && swallowed.incrementAndGet() > 0);
+        await().atMost(PATIENCE).until(() -> ask(COUNT).reuse() == Reuse.NONE && swallowed.get() > 0);
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.NONE);
     }
 
     private record Ran(List<List<Object>> rows, Execution.Stats stats) {}

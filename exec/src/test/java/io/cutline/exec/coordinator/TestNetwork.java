@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** A transport within one JVM. Messages are really encoded, and a test can kill a node or lose its replies. */
 public final class TestNetwork {
@@ -18,6 +19,7 @@ public final class TestNetwork {
     private final Set<String> dead = ConcurrentHashMap.newKeySet();
     private final Set<String> silent = ConcurrentHashMap.newKeySet();
     private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
+    private volatile Predicate<Object> swallows = _ -> false;
     private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
 
     /** The test is shown each request, with the node that it goes to. */
@@ -32,6 +34,11 @@ public final class TestNetwork {
     /** Calls to it neither end nor time out. */
     public void silence(String node) {
         silent.add(node);
+    }
+
+    /** Calls with such requests neither end nor time out. */
+    public void swallowRequests(Predicate<Object> test) {
+        swallows = test;
     }
 
     /** The test is asked about each reply, with the node that made it. A lost one breaks the connection. */
@@ -49,7 +56,7 @@ public final class TestNetwork {
 
             @Override
             public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-                if (silent.contains(node)) {
+                if (silent.contains(node) || swallows.test(request)) {
                     return new CompletableFuture<>();
                 }
                 return dead.contains(node) || dead.contains(self)
