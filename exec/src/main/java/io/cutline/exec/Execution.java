@@ -17,6 +17,9 @@ public interface Execution extends AutoCloseable {
     /** From any thread: makes {@link #next} throw this, promptly. */
     void cancel(CutlineException reason);
 
+    /** The memory that it holds on this node. */
+    long heldBytes();
+
     /** The work so far. */
     Stats stats();
 

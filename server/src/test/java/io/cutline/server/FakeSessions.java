@@ -36,6 +36,7 @@ import java.util.stream.LongStream;
  * Anything else is a syntax error at its second character.
  */
 public final class FakeSessions implements Sessions {
+    public volatile long parameterBytes;
     public static final int BATCH_ROWS = 1000;
 
     public final AtomicInteger openSessions = new AtomicInteger();
@@ -71,6 +72,11 @@ public final class FakeSessions implements Sessions {
         private final Set<Result> results = new HashSet<>();
         private volatile CompletableFuture<Void> waiting = new CompletableFuture<>();
         private Status status = Status.IDLE;
+
+        @Override
+        public void chargeParameters(long bytes) {
+            parameterBytes = bytes;
+        }
 
         @Override
         public Iterator<Result> run(String text) {

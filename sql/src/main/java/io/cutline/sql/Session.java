@@ -44,6 +44,9 @@ public interface Session extends AutoCloseable {
 
     void forget(String name);
 
+    /** Notes what the values take, in all, that the protocol keeps for this session's cursors. More can be refused. */
+    void chargeParameters(long bytes);
+
     /** As SET does. */
     void set(String name, String value);
 

@@ -167,6 +167,14 @@ final class ViewRun implements Execution {
     }
 
     @Override
+    public synchronized long heldBytes() {
+        if (answered != null) {
+            return answered.rows().stream().mapToLong(Batch::sizeInBytes).sum();
+        }
+        return plain == null ? 0 : plain.heldBytes();
+    }
+
+    @Override
     public synchronized Stats stats() {
         if (answered != null) {
             return answered.stats();

@@ -33,6 +33,7 @@ public final class ChildPool {
     private final LongAdder revoked = new LongAdder();
     private final LongAdder refusals = new LongAdder();
     private final List<Revoker> revokers = new CopyOnWriteArrayList<>();
+    private volatile Revoker lastResort = _ -> {};
 
     ChildPool(MemoryUse use, ChildPool[] family, long capacityBytes, long guaranteedBytes, long limitBytes) {
         this.use = use;
@@ -97,6 +98,11 @@ public final class ChildPool {
         revokers.add(revoker);
     }
 
+    /** Names what ends some of this child's own work, when a {@link Memory} account would otherwise be refused. */
+    public void setLastResort(Revoker revoker) {
+        lastResort = revoker;
+    }
+
     public MemoryUse use() {
         return use;
     }
@@ -135,6 +141,15 @@ public final class ChildPool {
             return false;
         }
         return true;
+    }
+
+    /** As {@link #makeRoom}, once that has failed. */
+    boolean makeRoomAsLastResort(long bytes) {
+        long before = usedBytes();
+        long lacking = before + bytes - allowanceBytes();
+        lastResort.revoke(lacking > 0 ? lacking : bytes - freeBytes());
+        revoked.add(Math.max(0, before - usedBytes()));
+        return makeRoom(bytes);
     }
 
     /** Always false. */

@@ -109,10 +109,21 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         if (refusal != null && refusal.byPool && pool.makeRoom(refusal.bytes)) {
             refusal = attempt(bytes, soft);
         }
-        if (refusal != null && refusal.byPool && !soft) {
+        if (refusal == null || !refusal.byPool || soft) {
+            return refusal;
+        }
+        if (!isAtFault(refusal) && pool.makeRoomAsLastResort(refusal.bytes)) {
+            refusal = attempt(bytes, false);
+        }
+        if (refusal != null) {
             pool.refuse();
         }
         return refusal;
+    }
+
+    /** A query that wants most of a node's memory must not end others, nor go on to fill the other replicas' nodes. */
+    private boolean isAtFault(Refusal refusal) {
+        return refusal.wantedBytes > pool.limitBytes() / 2;
     }
 
     private Refusal attempt(LongSupplier bytes, boolean soft) {
@@ -168,13 +179,13 @@ public final class Memory implements MemoryAccount, AutoCloseable {
             throw ErrorCode.OUT_OF_MEMORY.error(
                     needs, NodeSetting.QUERY_MEMORY.key(), " allows (", refusal.bytes, " bytes)");
         }
-        // A query that wants most of a node's memory is itself at fault, and must not go on to fill the other copies'
         // nodes.
-        ErrorCode code = refusal.wantedBytes > pool.limitBytes() / 2 ? ErrorCode.OUT_OF_MEMORY : ErrorCode.OVERLOADED;
-        if (!pool.exceedsLimit(refusal.bytes)) {
-            throw code.error(needs, NodeSetting.MEMORY.key(), " leaves it beside the node's other work");
-        }
+        ErrorCode code = isAtFault(refusal) ? ErrorCode.OUT_OF_MEMORY : ErrorCode.OVERLOADED;
         NodeSetting setting = pool.use() == MemoryUse.VIEWS ? NodeSetting.VIEW_MEMORY : NodeSetting.NODE_QUERY_MEMORY;
+        if (!pool.exceedsLimit(refusal.bytes)) {
+            throw code.error(
+                    needs, "it can have of ", setting.key(), " while other work fills ", NodeSetting.MEMORY.key());
+        }
         throw code.error(needs, setting.key(), " allows (", pool.limitBytes(), " bytes)");
     }
 }

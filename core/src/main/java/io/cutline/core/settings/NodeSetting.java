@@ -22,6 +22,11 @@ public enum NodeSetting {
             Kind.BYTES,
             new Default("3/4 of `query_memory`", settings -> settings.get(QUERY_MEMORY) / 4 * 3),
             "Past this, a query's joins, groups and sorts go on in `spill/` under the data folder."),
+    SESSION_MEMORY(
+            Kind.BYTES,
+            new Default("`query_memory`", settings -> settings.get(QUERY_MEMORY)),
+            "A session whose cursors and prepared statements hold more than this can start nothing new."),
+    SESSION_CURSORS(Kind.count(1), "1000", "How many named cursors, or portals, a session may have open."),
     QUERY_SPILL(Kind.BYTES, "32gb", "What one query may have on a node's disk."),
     SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),
     TASK_ROWS(Kind.count(1), "250000", "A build side of twice as many rows may be divided among nodes."),

@@ -20,6 +20,7 @@ record Coordinator(
         ExchangeManager exchanges,
         Worker worker,
         SampleCache samples,
+        IdleCursors idleCursors,
         BigQueries bigQueries,
         CpuScheduler cpu,
         Supplier<Memory> accounts,

@@ -5,19 +5,43 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
-/** Carries batches from the thread that runs a query to the one that reads it, and holds back the first for the second. */
+/**
+ * Carries batches from the thread that runs a query to the one that reads it, and holds back the first for the second.
+ *
+ * <p>A reader that leaves rows waiting for a while is idle. The rows then go to a {@link Spool} on disk, and the query runs on
+ * into it for long enough to finish the page or the sort that it has in hand, and so to free that. A scan then {@linkplain
+ * #awaitReader waits} with no page at all.
+ */
 final class OutputBuffer {
     private static final int MOST_BATCHES = 4;
     private static final long MOST_BYTES = 4L * Batch.TARGET_BYTES;
 
+    /** A reader keeps the batch that it is in the middle of, and many never get beyond the first. */
+    private static final long FIRST_BATCH_BYTES = 64 << 10;
+
     /** A row is held, and written out whole into a buffer that doubles. */
-    private static final int REPLICAS_OF_A_ROW = 3;
+    private static final int COPIES_OF_A_ROW = 3;
+
+    /** Writing more than this many times what the query holds would cost more than freeing that is worth. */
+    private static final int SPOOLED_PER_BYTE_HELD = 2;
+
+    /** The query. None of these may wait. */
+    interface Owner {
+        long heldBytes();
+
+        Duration patience();
+
+        void setReaderIdle(boolean idle);
+    }
 
     private record Charged(Batch rows, long bytes) {}
 
@@ -25,49 +49,75 @@ final class OutputBuffer {
     private final ReentrantLock lock = new ReentrantLock();
 
     private final Condition changed = lock.newCondition();
+
+    /** These come before all the batches. A block stays until it has been read, so that its file does. */
+    private final Deque<Spool.Block> spooled = new ArrayDeque<>();
+
     private final Deque<Charged> batches = new ArrayDeque<>();
     private final Memory memory;
+    private final Spool spool;
+    private final Owner owner;
 
     /** What is charged for the batch that the reader has. */
     private long takenBytes;
 
+    private long takenAtNanos = System.nanoTime();
+    private volatile boolean readerIdle;
+    private boolean begun;
     private boolean ended;
     private CutlineException failure;
 
-    /** @param memory is charged for wide rows until the reader is done with them, which may be long after the query has ended */
-    OutputBuffer(Memory memory) {
+    /** @param memory is charged for rows until the reader is done with them, which may be long after the query has ended */
+    OutputBuffer(Memory memory, Spool spool, Owner owner) {
         this.memory = memory;
+        this.spool = spool;
+        this.owner = owner;
     }
 
     /** @param beforeWaiting run if the reader is behind */
     void put(Batch batch, Runnable beforeWaiting) {
         long bytes = batch.sizeInBytes();
-        if (bytes <= MOST_BYTES) {
-            put(new Charged(batch, bytes > Batch.TARGET_BYTES / 2 ? bytes : 0), beforeWaiting);
-            return;
+        boolean first = !begun;
+        begun |= batch.rows() > 0;
+        if (first && bytes > 2 * FIRST_BATCH_BYTES && batch.rows() > 1) {
+            int head = (int) Math.max(1, batch.rows() * FIRST_BATCH_BYTES / bytes);
+            put(batch.slice(0, head), beforeWaiting);
+            put(batch.slice(head, batch.rows()), beforeWaiting);
+        } else if (bytes <= MOST_BYTES) {
+            put(new Charged(batch, bytes), beforeWaiting);
+        } else {
+            for (Batch piece : batch.split(MOST_BYTES)) {
+                put(new Charged(piece, chargeFor(piece)), beforeWaiting);
+            }
         }
-        for (Batch piece : batch.split(MOST_BYTES)) {
-            put(new Charged(piece, piece.sizeInBytes() * (piece.rows() == 1 ? REPLICAS_OF_A_ROW : 1)), beforeWaiting);
-        }
+    }
+
+    private static long chargeFor(Batch rows) {
+        long bytes = rows.sizeInBytes();
+        return bytes > MOST_BYTES ? bytes * COPIES_OF_A_ROW : bytes;
     }
 
     private void put(Charged batch, Runnable beforeWaiting) {
-        if (!offer(batch, false)) {
+        while (!offer(batch)) {
             beforeWaiting.run();
-            CpuScheduler.waiting(() -> offer(batch, true));
+            await(this::hasRoom);
+        }
+        if (readerIdle) {
+            spoolBatches();
         }
     }
 
-    private boolean offer(Charged batch, boolean wait) {
+    private boolean hasRoom() {
+        return batches.size() < MOST_BATCHES && memory.used() <= MOST_BYTES && (readerIdle || spooled.isEmpty());
+    }
+
+    private boolean offer(Charged batch) {
         lock.lock();
         try {
-            while (failure == null && (batches.size() == MOST_BATCHES || memory.used() > MOST_BYTES)) {
-                if (!wait) {
-                    return false;
-                }
-                changed.awaitUninterruptibly();
-            }
             throwIfFailed();
+            if (!hasRoom()) {
+                return false;
+            }
             memory.add(batch.bytes());
             batches.add(batch);
             changed.signalAll();
@@ -77,36 +127,141 @@ final class OutputBuffer {
         }
     }
 
+    boolean isReaderIdle() {
+        return readerIdle;
+    }
+
+    /** Returns once the reader has taken every row so far. */
+    void awaitReader() {
+        await(() -> spooled.isEmpty() && batches.isEmpty());
+    }
+
+    /** For the query's thread. The condition is tested under the lock. */
+    private void await(BooleanSupplier condition) {
+        while (!CpuScheduler.waiting(() -> awaitUnlessReaderGoesIdle(condition))) {
+            spool.open(MOST_BYTES + SPOOLED_PER_BYTE_HELD * owner.heldBytes());
+            spoolBatches();
+        }
+    }
+
+    private boolean awaitUnlessReaderGoesIdle(BooleanSupplier condition) {
+        long sinceNanos = System.nanoTime();
+        lock.lock();
+        try {
+            while (failure == null && !condition.getAsBoolean()) {
+                sinceNanos = takenAtNanos - sinceNanos > 0 ? takenAtNanos : sinceNanos;
+                long leftNanos = owner.patience().toNanos() - (System.nanoTime() - sinceNanos);
+                if (readerIdle) {
+                    changed.await();
+                } else if (leftNanos > 0) {
+                    changed.awaitNanos(leftNanos);
+                } else {
+                    setReaderIdle(true);
+                    return false;
+                }
+            }
+            throwIfFailed();
+            if (!readerIdle && spooled.isEmpty() && spool.isOpen()) {
+                spool.close();
+            }
+            return true;
+        } catch (InterruptedException _) {
+            throw interrupted();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Writes with the lock free, so a reader that comes back meanwhile may take the very batch. Its copy is then left unused. */
+    private void spoolBatches() {
+        while (readerIdle && spool.hasRoom()) {
+            Charged oldest;
+            lock.lock();
+            try {
+                oldest = batches.peek();
+            } finally {
+                lock.unlock();
+            }
+            if (oldest == null) {
+                return;
+            }
+            spool.write(oldest.rows()).ifPresent(blocks -> replace(oldest, blocks));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void replace(Charged oldest, List<Spool.Block> blocks) {
+        change(() -> {
+            if (batches.peek() == oldest) {
+                batches.remove();
+                spooled.addAll(blocks);
+                memory.add(-oldest.bytes());
+            }
+        });
+    }
+
     /** A reader that is itself a task gives up its core meanwhile. */
     Optional<Batch> take() {
         return CpuScheduler.waiting(this::takeNext);
     }
 
     private Optional<Batch> takeNext() {
+        Spool.Block block;
         lock.lock();
         try {
             memory.add(-takenBytes);
             takenBytes = 0;
+            setReaderIdle(false);
             changed.signalAll();
-            while (failure == null && batches.isEmpty() && !ended) {
+            while (failure == null && spooled.isEmpty() && batches.isEmpty() && !ended) {
                 changed.await();
             }
             throwIfFailed();
-            changed.signalAll();
-            Optional<Charged> next = Optional.ofNullable(batches.poll());
-            takenBytes = next.map(Charged::bytes).orElse(0L);
-            return next.map(Charged::rows);
+            takenAtNanos = System.nanoTime();
+            block = spooled.peek();
+            if (block == null) {
+                changed.signalAll();
+                Optional<Charged> next = Optional.ofNullable(batches.poll());
+                takenBytes = next.map(Charged::bytes).orElse(0L);
+                return next.map(Charged::rows);
+            }
         } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            fail(ErrorCode.CANCELLED.error("the query's thread was interrupted"));
-            throw failure;
+            throw interrupted();
         } finally {
             lock.unlock();
         }
+        return Optional.of(takeSpooled(block));
     }
 
+    private Batch takeSpooled(Spool.Block block) {
+        try {
+            Batch rows = block.read();
+            long bytes = chargeFor(rows);
+            change(() -> {
+                throwIfFailed();
+                memory.add(bytes);
+                takenBytes = bytes;
+                spooled.remove();
+            });
+            return rows;
+        } catch (CutlineException e) {
+            // If the query was cancelled, that is why its file has gone.
+            fail(e);
+            throw failure;
+        }
+    }
+
+    /** For the query's thread, which stays for as long as there are rows to spool or a file to delete. */
     void end() {
         change(() -> ended = true);
+        if (spool.isOpen() || memory.used() > 2 * FIRST_BATCH_BYTES) {
+            awaitReader();
+        }
+    }
+
+    /** For the query's thread, as it leaves. */
+    void deleteSpool() {
+        spool.close();
     }
 
     /** The first failure stands. Rows not yet read are dropped. */
@@ -115,9 +270,25 @@ final class OutputBuffer {
             if (failure == null) {
                 failure = cause;
                 batches.clear();
+                spooled.clear();
                 memory.close();
+                setReaderIdle(false);
             }
         });
+    }
+
+    private void setReaderIdle(boolean idle) {
+        assert lock.isHeldByCurrentThread();
+        if (readerIdle != idle) {
+            readerIdle = idle;
+            owner.setReaderIdle(idle);
+        }
+    }
+
+    private CutlineException interrupted() {
+        Thread.currentThread().interrupt();
+        fail(ErrorCode.CANCELLED.error("the query's thread was interrupted"));
+        return failure;
     }
 
     private void change(Runnable change) {

@@ -75,6 +75,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 new ExchangeManager(host.health(), host.scheduler(), host.catalog(), settings.branching()),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
+                new IdleCursors(pool.child(MemoryUse.QUERIES), host.scheduler()),
                 big,
                 cpu,
                 accounts,
@@ -105,6 +106,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 .tag("queries", "long")
                 .register(meters);
         Gauge.builder("cutline.tasks.runnable", cpu::runnable).register(meters);
+        Gauge.builder("cutline.cursors.idle", coordinator.idleCursors()::count).register(meters);
         Gauge.builder("cutline.scans.running", worker::runningScans).register(meters);
         Gauge.builder("cutline.fragments.held", () -> worker.fragmentsHeld() + relay.fragmentsHeld())
                 .register(meters);
@@ -124,7 +126,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
     public List<String> explain(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
             QueryControl control = new QueryControl();
-            Scans scans = new Scans(coordinator, query, control, memory, false);
+            Scans scans = new Scans(coordinator, query, control, memory, false, Optional.empty());
             PhysicalPlan physicalPlan = scans.plan(query.plan(), unknown -> unknown);
             List<String> lines = new ArrayList<>(Subqueries.forecast(query, scans));
             lines.addAll(new Explanation(physicalPlan, query, Optional.empty()).lines());
@@ -159,7 +161,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
     /** About how many rows a query without parameters would give. */
     public double estimateRows(Query query) {
         try (Memory memory = coordinator.accounts().get()) {
-            Scans scans = new Scans(coordinator, query, new QueryControl(), memory, false);
+            Scans scans = new Scans(coordinator, query, new QueryControl(), memory, false, Optional.empty());
             return PhysicalPlanner.estimate(query.plan(), new Binding(List.of(), 0), scans)
                     .rows();
         }

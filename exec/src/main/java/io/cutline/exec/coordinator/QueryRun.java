@@ -14,6 +14,7 @@ import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.ShardCursor;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -25,13 +26,14 @@ import java.util.stream.Stream;
  *
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  */
-final class QueryRun implements Execution {
+final class QueryRun implements Execution, OutputBuffer.Owner {
     private final Coordinator coordinator;
     private final Engine.Query query;
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
     private final QueryControl control = new QueryControl();
     private final Task task = new Task(CpuScheduler.inheritedPriority());
+    private final Memory outputMemory;
     private final OutputBuffer output;
     private volatile Attempt attempt;
     private boolean started;
@@ -44,7 +46,10 @@ final class QueryRun implements Execution {
         this.query = query;
         this.place = place;
         this.planner = planner;
-        output = new OutputBuffer(coordinator.accounts().get());
+        outputMemory = coordinator.accounts().get();
+        Spool spool = new Spool(
+                coordinator.spillFolder().forQuery(coordinator.settings().spill()));
+        output = new OutputBuffer(outputMemory, spool, this);
         attempt = new Attempt(Stats.NONE);
     }
 
@@ -70,10 +75,11 @@ final class QueryRun implements Execution {
         try {
             attempt.run();
             output.end();
+            output.deleteSpool();
         } catch (Permit.Preempted _) {
             startOver();
         } catch (StackOverflowError _) {
-            output.fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
+            fail(ErrorCode.TOO_LARGE.error("the query is nested too deeply"));
         } catch (RuntimeException | Error e) {
             failOrStartOver(CutlineException.of(e));
         }
@@ -85,8 +91,13 @@ final class QueryRun implements Execution {
             lowMemory = true;
             startOver();
         } else {
-            output.fail(failure);
+            fail(failure);
         }
+    }
+
+    private void fail(CutlineException failure) {
+        output.fail(failure);
+        output.deleteSpool();
     }
 
     private void startOver() {
@@ -100,6 +111,31 @@ final class QueryRun implements Execution {
     public void cancel(CutlineException reason) {
         output.fail(reason);
         control.cancel(reason);
+    }
+
+    @Override
+    public long heldBytes() {
+        return attempt.memory.used() + outputMemory.used();
+    }
+
+    /** For a query that is about to be cancelled, and whose memory is needed at once. */
+    void closeAccounts() {
+        attempt.memory.close();
+        outputMemory.close();
+    }
+
+    @Override
+    public Duration patience() {
+        return coordinator.idleCursors().patience();
+    }
+
+    @Override
+    public void setReaderIdle(boolean idle) {
+        coordinator.idleCursors().mark(this, idle);
+    }
+
+    boolean isReaderIdle() {
+        return output.isReaderIdle();
     }
 
     /** Once it has given rows: see {@link Scans#drain}. */
@@ -131,7 +167,7 @@ final class QueryRun implements Execution {
         private final Memory memory = coordinator.accounts().get();
         private final Spill spill =
                 coordinator.spillFolder().forQuery(coordinator.settings().spill());
-        private final Scans scans = new Scans(coordinator, query, control, memory, lowMemory);
+        private final Scans scans = new Scans(coordinator, query, control, memory, lowMemory, Optional.of(output));
         private final JoinTasks tasks = new JoinTasks(coordinator, query, control, this::moveAmongBig);
         private final Stats earlier;
         private volatile Supplier<List<String>> analysis = List::of;

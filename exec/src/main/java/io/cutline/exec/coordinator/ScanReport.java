@@ -1,28 +1,32 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
-import io.cutline.exec.exchange.Exchange;
-import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** What one scan of a query did. The query's thread writes it, and any thread may read it. */
 final class ScanReport {
     final Pipeline.Scan scan;
     final StageSplit split;
     final SentKeys keys;
-    private final Exchange<Packed> exchange;
+    private volatile Supplier<Traffic> traffic = () -> Traffic.NONE;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
     private volatile long endNanos = startNanos;
 
-    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys, Exchange<Packed> exchange) {
+    ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys) {
         this.scan = scan;
         this.split = split;
         this.keys = keys;
-        this.exchange = exchange;
+    }
+
+    /** A scan has a new exchange each time that it goes on after a pause. */
+    void follow(Supplier<Traffic> ofExchange) {
+        Traffic earlier = traffic();
+        traffic = earlier.equals(Traffic.NONE) ? ofExchange : () -> earlier.followedBy(ofExchange.get());
     }
 
     void received(Batch batch) {
@@ -42,6 +46,6 @@ final class ScanReport {
     }
 
     Traffic traffic() {
-        return exchange.traffic();
+        return traffic.get();
     }
 }

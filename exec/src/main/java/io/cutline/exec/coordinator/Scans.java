@@ -63,14 +63,25 @@ final class Scans implements PhysicalPlanner.Counts {
     private final QueryControl control;
     private final Memory memory;
     private final boolean lowMemory;
+    private final Optional<OutputBuffer> output;
     private final long mostBytesSent;
     private final long nowMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
     private final List<ScanReport> reports = new CopyOnWriteArrayList<>();
     private volatile boolean draining;
     private volatile List<ShardCursor> unread = List.of();
 
-    /** @param lowMemory whether to send workers no table and no list of keys, but only filters, and have them make no text */
-    Scans(Coordinator coordinator, Engine.Query query, QueryControl control, Memory memory, boolean lowMemory) {
+    /**
+     * @param lowMemory whether to send workers no table and no list of keys, but only filters, and have them make no text
+     * @param output of a query that has a reader. Its scans pause while that is idle
+     */
+    Scans(
+            Coordinator coordinator,
+            Engine.Query query,
+            QueryControl control,
+            Memory memory,
+            boolean lowMemory,
+            Optional<OutputBuffer> output) {
+        this.output = output;
         this.coordinator = coordinator;
         this.query = query;
         this.control = control;
@@ -159,18 +170,25 @@ final class Scans implements PhysicalPlanner.Counts {
                     List.copyOf(keys.lists().keySet()),
                     split.onWorkers(),
                     tables);
-            Pages pages = open(index, cursors(index, scan), fragment, held);
-            ScanReport report = new ScanReport(scan, split, keys, pages.exchange());
+            ScanReport report = new ScanReport(scan, split, keys);
             reports.add(report);
-            feedAll(pages, rows -> {
-                report.received(rows);
-                if (resumable && draining) {
-                    pages.exchange().drain();
+            Packed packed = pack(fragment, held);
+            for (List<ShardCursor> rest = cursors(index, scan); !rest.isEmpty(); ) {
+                Pages pages = open(index, rest, fragment, packed, held);
+                report.follow(pages.exchange()::traffic);
+                rest = feedAll(pages, !resumable, rows -> {
+                    report.received(rows);
+                    if (resumable && draining) {
+                        pages.exchange().drain();
+                    }
+                    return context.emit(rows, sink);
+                });
+                unread = pages.exchange().unread();
+                if (!rest.isEmpty()) {
+                    output.orElseThrow().awaitReader();
                 }
-                return context.emit(rows, sink);
-            });
+            }
             report.ended();
-            unread = pages.exchange().unread();
         }
         sink.finish();
     }
@@ -214,22 +232,31 @@ final class Scans implements PhysicalPlanner.Counts {
         return new Fragment(Fragment.Goal.ROWS, new Fragment.Target(index), spec, keys, sent, List.copyOf(steps));
     }
 
-    private Pages open(IndexInfo index, List<ShardCursor> cursors, Fragment fragment, Memory held) {
+    private static Packed pack(Fragment fragment, Memory held) {
         Packed packed = Packed.of(Codec.of(Fragment.class), fragment, held);
         held.add(packed.size());
+        return packed;
+    }
+
+    private Pages open(IndexInfo index, List<ShardCursor> cursors, Fragment fragment, Packed packed, Memory held) {
         var job =
                 new ExchangeManager.Job(UUID.randomUUID(), index, cursors, packed, fragment.shape(), fragment.merge());
         return new Pages(coordinator, control, job, held);
     }
 
-    private void feedAll(Pages pages, Sink sink) {
+    /**
+     * Gives nothing once the scan is over. If it stops for an idle reader, it drops the pages that have arrived, and gives the
+     * cursors from which to read them again at the same cut.
+     */
+    private List<ShardCursor> feedAll(Pages pages, boolean mayPause, Sink sink) {
         try (pages;
                 Memory decoded = memory.part()) {
-            boolean wanted = true;
-            while (wanted) {
-                Optional<Packed> page = pages.next();
-                wanted = page.isPresent() && feed(page.get(), sink, decoded);
+            while (pages.next().filter(page -> feed(page, sink, decoded)).isPresent()) {
+                if (mayPause && output.isPresent() && output.get().isReaderIdle()) {
+                    return control.await(pages.exchange().closeAndRewind());
+                }
             }
+            return List.of();
         }
     }
 
@@ -275,7 +302,7 @@ final class Scans implements PhysicalPlanner.Counts {
         void run(Fragment.Goal goal, ScanSpec spec, List<Step> steps, Sink rows) {
             var fragment = new Fragment(goal, new Fragment.Target(index), spec, List.of(), Map.of(), steps);
             try (Memory held = memory.part()) {
-                feedAll(open(index, cursor, fragment, held), rows);
+                feedAll(open(index, cursor, fragment, pack(fragment, held), held), false, rows);
             }
         }
     }

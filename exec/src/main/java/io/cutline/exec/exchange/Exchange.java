@@ -14,9 +14,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Has other nodes run one {@link Stage}, and gives its pages. All failover and hedging of query work is here. Any thread may
@@ -78,6 +81,9 @@ public final class Exchange<P> implements AutoCloseable {
     private final SerialExecutor serialExecutor = new SerialExecutor(this::fail);
     private final List<Split> unfinished;
     private final Deque<Stage.Page<P>> pages = new ArrayDeque<>();
+    /** For each of those pages, the cursors at which it begins. */
+    private final Deque<List<ShardCursor>> pageStarts = new ArrayDeque<>();
+
     private volatile State state = State.STARTING;
     private Optional<CompletableFuture<Optional<P>>> reader = Optional.empty();
     private Optional<Scheduler.Timer> retry = Optional.empty();
@@ -143,6 +149,21 @@ public final class Exchange<P> implements AutoCloseable {
         closeThen(() -> {});
     }
 
+    /** Closes it, and gives the cursors from which another would read all that {@link #next} has not given. */
+    public CompletableFuture<List<ShardCursor>> closeAndRewind() {
+        CompletableFuture<List<ShardCursor>> rest = new CompletableFuture<>();
+        serialExecutor.execute(() -> {
+            Map<Integer, ShardCursor> earliest = new TreeMap<>();
+            Stream.concat(pageStarts.stream(), Stream.of(Split.cursorsOf(unfinished), Split.cursorsOf(left)))
+                    .flatMap(List::stream)
+                    .forEach(cursor -> earliest.putIfAbsent(cursor.shard(), cursor));
+            Optional<CutlineException> earlier = failure;
+            fail(ErrorCode.CANCELLED.error("the scan was paused"));
+            earlier.ifPresentOrElse(rest::completeExceptionally, () -> rest.complete(List.copyOf(earliest.values())));
+        });
+        return rest;
+    }
+
     void closeThen(Runnable after) {
         serialExecutor.execute(() -> fail(ErrorCode.CANCELLED.error("the scan was closed")));
         serialExecutor.execute(after);
@@ -172,6 +193,7 @@ public final class Exchange<P> implements AutoCloseable {
     }
 
     private boolean invariant() {
+        assert pageStarts.size() == pages.size();
         assert (state == State.CLOSED) == failure.isPresent();
         assert !state.isOver() || unfinished.isEmpty() : "an exchange that is over has no splits";
         List<ShardCursor> cursors = Split.cursorsInTurn(unfinished);
@@ -200,6 +222,7 @@ public final class Exchange<P> implements AutoCloseable {
         CompletableFuture<Optional<P>> answer = reader.orElseThrow();
         reader = Optional.empty();
         Optional<Stage.Page<P>> page = Optional.ofNullable(pages.poll());
+        pageStarts.poll();
         page.ifPresent(taken -> memory.add(-taken.bytes()));
         failure.ifPresentOrElse(answer::completeExceptionally, () -> answer.complete(page.map(Stage.Page::rows)));
     }
@@ -283,6 +306,7 @@ public final class Exchange<P> implements AutoCloseable {
     private void take(Attempt attempt, Stage.Page<P> page) {
         assert attempt.isCurrent() : "a page must begin where the last one ended";
         pages.add(page);
+        pageStarts.add(Split.cursorsInTurn(attempt.splits));
         traffic = attempt.task.measure(traffic, age(attempt));
         if (!page.refusals().isEmpty()) {
             traffic = traffic.retried();
@@ -423,6 +447,7 @@ public final class Exchange<P> implements AutoCloseable {
             retry.ifPresent(Scheduler.Timer::cancel);
             stage.end();
             pages.clear();
+            pageStarts.clear();
             memory.close();
             advance();
         }

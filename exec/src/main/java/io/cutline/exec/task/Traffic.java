@@ -45,6 +45,19 @@ public record Traffic(
                 slowest);
     }
 
+    /** With that of the exchange by which the same scan went on. */
+    public Traffic followedBy(Traffic next) {
+        return new Traffic(
+                requests + next.requests,
+                relays + next.relays,
+                retries + next.retries,
+                hedges + next.hedges,
+                bytesSent + next.bytesSent,
+                bytesReceived + next.bytesReceived,
+                docsVisited + next.docsVisited,
+                next.slowest.nanos() > slowest.nanos() ? next.slowest : slowest);
+    }
+
     public Traffic received(long bytes, long docs, Slowest request) {
         Slowest slower = request.nanos() > slowest.nanos() ? request : slowest;
         return new Traffic(

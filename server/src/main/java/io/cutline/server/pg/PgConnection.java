@@ -2,6 +2,7 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.server.net.ClientGone;
 import io.cutline.server.pg.Output.Signal;
 import io.cutline.sql.Result;
@@ -16,6 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /** Answers one client's messages, from the end of its greeting until it leaves. */
 final class PgConnection {
+    private static final int BOX_BYTES = 32;
+
     private static final Logger LOG = LoggerFactory.getLogger(PgConnection.class);
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
     private static final String MESSAGE_TYPES = "QPBDECHSXFdcf";
@@ -31,7 +34,7 @@ final class PgConnection {
     private final Session session;
     private final Input in;
     private final Output out;
-    private final Portals portals = new Portals();
+    private final Portals portals;
     private Map<String, String> reported = Map.of();
     private State state = State.BUSY;
 
@@ -43,6 +46,7 @@ final class PgConnection {
 
     PgConnection(Session session, Input in, Output out) {
         this.session = session;
+        this.portals = new Portals(session);
         this.in = in;
         this.out = out;
     }
@@ -134,7 +138,15 @@ final class PgConnection {
         List<Object> values = Parameters.read(message, statement, session.timeZone());
         Formats formats = message.formats();
         statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
-        portals.add(name, new Portal(statement, values, formats));
+        portals.add(
+                name,
+                new Portal(
+                        statement,
+                        values,
+                        values.stream()
+                                .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
+                                .sum(),
+                        formats));
         out.signal(Signal.BIND_COMPLETE);
     }
 

@@ -10,9 +10,11 @@ final class Portal implements AutoCloseable {
     private final Statement statement;
     private final List<Object> values;
     private final Formats formats;
+    private final long valueBytes;
     private Cursor cursor;
 
-    Portal(Statement statement, List<Object> values, Formats formats) {
+    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats) {
+        this.valueBytes = valueBytes;
         this.statement = statement;
         this.values = values;
         this.formats = formats;
@@ -20,6 +22,10 @@ final class Portal implements AutoCloseable {
 
     Statement statement() {
         return statement;
+    }
+
+    long valueBytes() {
+        return valueBytes;
     }
 
     Formats formats() {

@@ -3,6 +3,7 @@ package io.cutline.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.CutlineException;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
@@ -15,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
@@ -41,6 +43,7 @@ class HttpProtocolTest {
         router.add("POST", "/echo", request -> text(new String(request.body(), StandardCharsets.UTF_8)), "known");
         router.add("GET", "/{name}", request -> text(request.segment("name")));
         router.add("POST", "/wait", _ -> gate.thenApply(_ -> text("waited")).join());
+        router.add("POST", "/long", _ -> text("x".repeat(64 << 20)));
         new SqlEndpoint(sessions).addTo(router);
         var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open());
         port = ports.listen(
@@ -55,6 +58,23 @@ class HttpProtocolTest {
         socket.close();
         await().until(() -> budget.usedBytes() == 0 && sessions.openSessions.get() == 0);
         ports.close();
+    }
+
+    @Test
+    void aClientThatDoesNotReadItsReplyGivesWayToAnother() throws IOException {
+        String body = "x".repeat(400 << 10);
+        post("/long", body);
+        await().until(() -> budget.usedBytes() >= body.length());
+        try (Socket _ = socket) {
+            await().atMost(Duration.ofSeconds(30)).until(() -> {
+                try (Budget.Share other = budget.newShare()) {
+                    other.grow(900 << 10);
+                    return true;
+                } catch (CutlineException _) {
+                    return false;
+                }
+            });
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.cutline.server.pg;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
@@ -83,6 +84,30 @@ class PgProtocolTest {
         client.query("COMMIT; BEGIN");
         assertThat(sessions.openResults).hasValue(0);
         assertThat(client.send('E', "b", 1).sync()).isEqualTo("E(ERROR,34000) Z(E)");
+    }
+
+    @Test
+    void aSessionHasALimitOnItsCursors() throws IOException {
+        client.query("BEGIN");
+        client.send('P', "s", "rows 1", (short) 0).sync();
+        for (int i = 0; i < NodeSetting.SESSION_CURSORS.count(); i++) {
+            client.send('B', "c" + i, "s", (short) 0, (short) 0, (short) 0);
+        }
+        assertThat(client.sync()).endsWith("2 Z(T)");
+        assertThat(client.send('B', "more", "s", (short) 0, (short) 0, (short) 0)
+                        .sync())
+                .isEqualTo("E(ERROR,54000) Z(E)");
+    }
+
+    @Test
+    void theValuesOfACursorAreChargedUntilItIsClosed() throws IOException {
+        client.query("BEGIN");
+        client.send('P', "s", "echo", (short) 1, 23).sync();
+        client.send('B', "c", "s", (short) 1, (short) 1, (short) 1, 4, 7, (short) 0)
+                .sync();
+        assertThat(sessions.parameterBytes).isPositive();
+        client.query("COMMIT");
+        assertThat(sessions.parameterBytes).isZero();
     }
 
     @Test

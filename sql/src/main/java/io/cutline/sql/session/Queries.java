@@ -201,6 +201,14 @@ final class Queries implements QueryResult.Owner {
         open.remove(result);
     }
 
+    long heldBytes() {
+        long bytes = 0;
+        for (QueryResult result : open) {
+            bytes += result.heldBytes();
+        }
+        return bytes;
+    }
+
     void closeAll() {
         List.copyOf(open).forEach(QueryResult::close);
     }

@@ -125,6 +125,10 @@ final class QueryResult implements Result {
         }
     }
 
+    long heldBytes() {
+        return run.execution().heldBytes();
+    }
+
     /** Runs the query to its end, for the lines of EXPLAIN ANALYZE. */
     List<String> analyze() {
         while (nextRows().isPresent()) {

@@ -4,6 +4,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Prepared;
@@ -29,22 +30,22 @@ final class SqlSession implements Session {
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
-    private final LongTexts texts;
+    private final SessionMemory memory;
     private final Map<String, Prepared> named = new HashMap<>();
 
     SqlSession(SqlService.Host host, Settings settings) {
         this.host = host;
-        this.texts = new LongTexts(host.engine());
         this.compiler = host.compiler();
         this.settings = settings;
         this.transaction = new Transaction(host, settings);
         this.queries = new Queries(host, settings, transaction);
+        this.memory = new SessionMemory(host.engine(), NodeSetting.SESSION_MEMORY.value(), queries::heldBytes);
     }
 
     @Override
     public Iterator<Result> run(String text) {
         List<List<Token>> statements = guarded(() -> {
-            List<List<Token>> all = texts.read(text);
+            List<List<Token>> all = memory.read(text);
             if (all.size() > 1) {
                 // A syntax error anywhere keeps them all from running.
                 all.forEach(Parser::parse);
@@ -56,7 +57,7 @@ final class SqlSession implements Session {
             @Override
             public boolean hasNext() {
                 if (!each.hasNext()) {
-                    texts.releaseLast();
+                    memory.releaseLast();
                 }
                 return each.hasNext();
             }
@@ -82,7 +83,7 @@ final class SqlSession implements Session {
     @Override
     public Prepared prepare(String text, List<Type> declared) {
         return guarded(() -> {
-            List<List<Token>> statements = texts.read(text);
+            List<List<Token>> statements = memory.read(text);
             List<Type> types = Lists.map(declared, type -> type == null ? Type.UNKNOWN : type);
             if (statements.size() > 1) {
                 throw ErrorCode.SYNTAX_ERROR.error("cannot insert multiple commands into a prepared statement");
@@ -123,6 +124,7 @@ final class SqlSession implements Session {
 
     private Result started(List<Token> tokens, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
+        memory.requireRoom();
         CancellationToken watch = queries.watch();
         host.activity().begin(host.caller(), tokens, watch);
         try {
@@ -176,7 +178,7 @@ final class SqlSession implements Session {
     private Result deallocate(String name) {
         if (name == null) {
             named.keySet().removeIf(other -> !other.isEmpty());
-            texts.release(other -> !other.isEmpty());
+            memory.release(other -> !other.isEmpty());
             return TextResult.done("DEALLOCATE ALL");
         }
         recall(name);
@@ -203,8 +205,18 @@ final class SqlSession implements Session {
             throw aborting(
                     ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
         }
-        named.put(name, statement);
-        texts.nameLast(name);
+        guarded(() -> {
+            memory.nameLast(name);
+            return named.put(name, statement);
+        });
+    }
+
+    @Override
+    public void chargeParameters(long bytes) {
+        guarded(() -> {
+            memory.setParameters(bytes);
+            return bytes;
+        });
     }
 
     @Override
@@ -219,7 +231,7 @@ final class SqlSession implements Session {
     @Override
     public void forget(String name) {
         named.remove(name);
-        texts.release(name::equals);
+        memory.release(name::equals);
     }
 
     @Override
@@ -255,7 +267,7 @@ final class SqlSession implements Session {
 
     @Override
     public void fail() {
-        texts.releaseLast();
+        memory.releaseLast();
         transaction.fail();
     }
 
@@ -267,7 +279,7 @@ final class SqlSession implements Session {
     @Override
     public void close() {
         queries.closeAll();
-        texts.close();
+        memory.close();
         transaction.end(false);
     }
 
@@ -280,7 +292,7 @@ final class SqlSession implements Session {
     }
 
     private CutlineException aborting(CutlineException failure) {
-        texts.releaseLast();
+        memory.releaseLast();
         transaction.fail();
         return failure;
     }

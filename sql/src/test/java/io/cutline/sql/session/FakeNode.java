@@ -62,6 +62,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
     long lastDroppedCut;
 
+    long bytesOfACursor;
     int rowsBeforeDrop;
     Runnable whileAcquiring = () -> {};
 
@@ -220,6 +221,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
             @Override
             public void cancel(CutlineException reason) {
                 rows.completeExceptionally(reason);
+            }
+
+            @Override
+            public long heldBytes() {
+                return bytesOfACursor;
             }
 
             @Override

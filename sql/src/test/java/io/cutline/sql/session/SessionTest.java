@@ -8,6 +8,7 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.plan.logical.Plan;
@@ -53,6 +54,33 @@ class SessionTest {
 
         node.queryBytes = 1 << 20;
         fails(query, ErrorCode.OUT_OF_MEMORY);
+        assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void aSessionWhoseCursorsHoldTooMuchCanStartNothingNew() {
+        node.bytesOfACursor = NodeSetting.SESSION_MEMORY.value() / 3 * 2;
+        Result first = session.run(QUERY).next();
+        session.run(QUERY).next();
+        assertThatThrownBy(() -> run(QUERY)).hasMessageContaining("cutline.session_memory");
+        assertThatThrownBy(() -> session.chargeParameters(1)).hasMessageContaining("cutline.session_memory");
+
+        first.close();
+        assertThat(run(QUERY)).containsExactly("SELECT 0");
+    }
+
+    @Test
+    void manyShortStatementsAndTheParametersOfCursorsAreCharged() {
+        for (int i = 0; i < 2_000; i++) {
+            session.remember("s" + i, session.prepare(QUERY, List.of()));
+        }
+        long statements = node.memory.used();
+        assertThat(statements).isPositive();
+        session.chargeParameters(10 << 20);
+        assertThat(node.memory.used()).isGreaterThanOrEqualTo(statements + (10 << 20));
+
+        session.chargeParameters(0);
+        run("DEALLOCATE ALL");
         assertThat(node.memory.used()).isZero();
     }
 
