@@ -23,6 +23,7 @@ public interface Execution extends AutoCloseable {
     /** The work so far. */
     Stats stats();
 
+    /** @param cpuNanos a rough sum over all nodes, good only for telling light queries from heavy ones */
     record Stats(
             long keysPushed,
             Map<String, Long> docsVisited,
@@ -30,7 +31,8 @@ public interface Execution extends AutoCloseable {
             long bytesSpilled,
             long retries,
             long hedges,
-            Reuse reuse) {
+            Reuse reuse,
+            long cpuNanos) {
         public static final Stats NONE = new Stats(0, Map.of(), 0, 0, 0, 0);
 
         public Stats(
@@ -40,11 +42,16 @@ public interface Execution extends AutoCloseable {
                 long bytesSpilled,
                 long retries,
                 long hedges) {
-            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, Reuse.NONE);
+            this(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, Reuse.NONE, 0);
         }
 
         public Stats with(Reuse other) {
-            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, other);
+            return new Stats(keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, other, cpuNanos);
+        }
+
+        public Stats plusCpu(long nanos) {
+            return new Stats(
+                    keysPushed, docsVisited, bytesShipped, bytesSpilled, retries, hedges, reuse, cpuNanos + nanos);
         }
 
         public Stats plus(Stats other) {
@@ -56,7 +63,9 @@ public interface Execution extends AutoCloseable {
                     bytesShipped + other.bytesShipped,
                     bytesSpilled + other.bytesSpilled,
                     retries + other.retries,
-                    hedges + other.hedges);
+                    hedges + other.hedges,
+                    Reuse.NONE,
+                    cpuNanos + other.cpuNanos);
         }
     }
 

@@ -2,6 +2,7 @@ package io.cutline.view;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
@@ -128,8 +129,7 @@ final class ViewRun implements Execution {
         try (Memory memory = engine.plain.newAccount();
                 var exchange = engine.plain.exchanges().open(work, route, RemoteWork.WHOLE, memory)) {
             cancellation.thenRun(exchange::close);
-            return exchange.next()
-                    .join()
+            return CpuScheduler.await(exchange.next())
                     .map(RemoteWork.Answer::reply)
                     .orElseGet(() -> new ViewRequest.Declined(
                             exchange.setbacks().stream().findFirst().orElse("it is not answering")));

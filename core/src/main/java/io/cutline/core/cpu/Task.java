@@ -22,7 +22,8 @@ public final class Task {
         }
     }
 
-    long usedNanos() {
+    /** Up to the ends of its threads' last slices. */
+    public long usedNanos() {
         return usedNanos.get();
     }
 

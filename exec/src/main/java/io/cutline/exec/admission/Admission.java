@@ -26,13 +26,14 @@ public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);
-    private static final Duration LIGHT_DELAY = Duration.ofMillis(10);
-    private static final Duration HEAVY_DELAY = Duration.ofMillis(50);
+    private static final Duration LIGHT_DELAY = Duration.ofMillis(7);
+    private static final Duration HEAVY_DELAY = Duration.ofMillis(35);
     private static final int LEAST_WINDOW = 8;
+    private static final int LEAST_LONG_WINDOW = 2;
     private static final int SHAPES_KEPT = 4096;
 
-    /** A new shape is taken to be light, as a new task is. */
-    private static final long UNKNOWN_NANOS = Duration.ofMillis(5).toNanos();
+    /** A new shape is taken to be short, as a new task is. */
+    private static final Cost UNKNOWN = new Cost(0, Duration.ofMillis(10).toNanos());
 
     /** Unless this many long queries are running, which a flood of new shapes would bring about. */
     private static final int MANY_LONG_QUERIES = 64;
@@ -44,7 +45,7 @@ public final class Admission {
     private final QueueDelays delays = new QueueDelays();
     private final Lane shortLane;
     private final Lane longLane;
-    private final Cache<Integer, Long> nanosByShape =
+    private final Cache<Integer, Cost> costs =
             CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build();
     private long adjustedNanos;
     private boolean ticking;
@@ -59,7 +60,7 @@ public final class Admission {
         this.waitingForMemory = waitingForMemory;
         int least = Math.max(LEAST_WINDOW, cores);
         shortLane = new Lane(new Window(least, 8 * least));
-        longLane = new Lane(new Window(LEAST_WINDOW, 2 * least));
+        longLane = new Lane(new Window(Math.max(LEAST_LONG_WINDOW, cores / 2), 2 * least));
         adjustedNanos = now();
     }
 
@@ -76,11 +77,11 @@ public final class Admission {
     public Ticket enter(int shape, Duration maxWait) {
         admitWaiting();
         synchronized (this) {
-            Optional<Long> known = Optional.ofNullable(nanosByShape.getIfPresent(shape));
-            boolean isLong = known.map(nanos -> nanos > LONG_NANOS)
+            Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
+            boolean isLong = known.map(cost -> cost.ranNanos() > LONG_NANOS)
                     .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
             Lane lane = isLong ? longLane : shortLane;
-            Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN_NANOS), now());
+            Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN).cpuNanos(), now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.admitted.complete(null);
@@ -130,13 +131,7 @@ public final class Admission {
             boolean began = ticket.state instanceof State.Running || ticket.state instanceof State.Idle;
             leave(ticket, new State.Closed());
             if (began) {
-                // A geometric mean, so that a cold start or a fault is soon forgotten.
-                nanosByShape
-                        .asMap()
-                        .merge(
-                                ticket.shape,
-                                Math.max(1, ticket.ranNanos),
-                                (usual, last) -> Math.round(Math.pow(usual, 0.75) * Math.pow(last, 0.25)));
+                costs.asMap().merge(ticket.shape, new Cost(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
             }
         }
         admitWaiting();
@@ -198,9 +193,9 @@ public final class Admission {
         double heavy = waitingForMemory.getAsBoolean()
                 ? Double.POSITIVE_INFINITY
                 : (double) delay.heavyNanos() / HEAVY_DELAY.toNanos();
-        shortLane.window.adjust(light, shortLane.running.size(), nowNanos - adjustedNanos);
+        shortLane.adjust(light, nowNanos, nowNanos - adjustedNanos);
         // A long query may well consist of light tasks.
-        longLane.window.adjust(Math.max(light, heavy), longLane.running.size(), nowNanos - adjustedNanos);
+        longLane.adjust(Math.max(light, heavy), nowNanos, nowNanos - adjustedNanos);
         adjustedNanos = nowNanos;
     }
 

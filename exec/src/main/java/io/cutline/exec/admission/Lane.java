@@ -7,11 +7,12 @@ import java.util.SequencedSet;
 /**
  * The queries that share one {@link Window}, and those that wait for it. For the holder of {@link Admission}'s lock.
  *
- * <p>Two thirds of the window go in order of arrival, so that no kind of query starves. The other third is for those that cost
- * less than half as much as the ones they would wait behind.
+ * <p>Three quarters of the window go in order of arrival, so that no kind of query starves. The other quarter is for those that take
+ * less than half as much CPU as the ones they would wait behind.
  */
 final class Lane {
     private static final double MOST_CREDIT_NANOS = 1e8;
+    private static final double LONG_WAIT_NANOS = 2e9;
 
     final Window window;
     final SequencedSet<Ticket> running = new LinkedHashSet<>();
@@ -43,6 +44,10 @@ final class Lane {
             costNanos -= ticket.expectedNanos;
         }
 
+        long longestWait(long nowNanos) {
+            return tickets.isEmpty() ? 0 : nowNanos - tickets.getFirst().sinceNanos;
+        }
+
         /**
          * Whether one more would wait longer than this, at the pace that the queue has kept since its first ticket came. That
          * ticket must have waited for half as long, or a burst or a short stall could be taken for an overload.
@@ -56,6 +61,15 @@ final class Lane {
             double nanosEach = waitedNanos / Math.max(1, admitted - first.admittedBefore);
             return waitedNanos > mostNanos / 2.0 && tickets.size() * nanosEach > mostNanos;
         }
+    }
+
+    /**
+     * All coordinators hear much the same delays, so nothing else would share the workers fairly among them. The one whose
+     * queries have waited longest puts up with up to twice the target, and so takes room from the others.
+     */
+    void adjust(double load, long nowNanos, long elapsedNanos) {
+        long waitedNanos = Math.max(ordinary.longestWait(nowNanos), light.longestWait(nowNanos));
+        window.adjust(load / (1 + Math.min(1, waitedNanos / LONG_WAIT_NANOS)), running.size(), elapsedNanos);
     }
 
     boolean hasRoom() {
@@ -83,7 +97,7 @@ final class Lane {
         Ticket next = queue.tickets.getFirst();
         queue.remove(next);
         queue.admitted++;
-        creditNanos = Math.min(MOST_CREDIT_NANOS, creditNanos + next.expectedNanos * (passes ? -1 : 0.5));
+        creditNanos = Math.min(MOST_CREDIT_NANOS, creditNanos + next.expectedNanos * (passes ? -1 : 1.0 / 3));
         return Optional.of(next);
     }
 }

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 
 /** What each worker last said of its queues. Thread-safe. */
-final class QueueDelays {
+public final class QueueDelays {
     private static final long FORGET_AFTER_NANOS = Duration.ofMillis(500).toNanos();
 
     /** The worst of this many nodes is ignored. */
@@ -17,7 +17,7 @@ final class QueueDelays {
 
     private final Map<String, Report> byNode = new ConcurrentHashMap<>();
 
-    void note(String node, QueueDelay delay, long nowNanos) {
+    public void note(String node, QueueDelay delay, long nowNanos) {
         byNode.put(node, new Report(delay, nowNanos));
     }
 
@@ -25,7 +25,7 @@ final class QueueDelays {
      * The cluster's delay is that of its worst node but one, or but a quarter. Scans go round a node that is slow, so it is no
      * reason to turn queries away.
      */
-    QueueDelay cluster(long nowNanos) {
+    public QueueDelay cluster(long nowNanos) {
         byNode.values().removeIf(report -> nowNanos - report.heardNanos > FORGET_AFTER_NANOS);
         return new QueueDelay(nearlyWorst(QueueDelay::lightNanos), nearlyWorst(QueueDelay::heavyNanos));
     }

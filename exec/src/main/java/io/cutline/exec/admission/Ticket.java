@@ -20,7 +20,9 @@ public final class Ticket implements AutoCloseable {
     private static final long READING = Long.MIN_VALUE;
 
     final int shape;
+    /** Of CPU. */
     final long expectedNanos;
+
     final CompletableFuture<Void> admitted = new CompletableFuture<>();
     private final Admission admission;
 
@@ -35,12 +37,14 @@ public final class Ticket implements AutoCloseable {
     /** How many its queue had admitted when it came. */
     long admittedBefore;
 
+    volatile long cpuNanos;
     private volatile long pausedNanos = READING;
 
     Ticket(Admission admission, int shape, long expectedNanos, long nowNanos) {
         this.admission = admission;
         this.shape = shape;
         this.expectedNanos = expectedNanos;
+        cpuNanos = expectedNanos;
         sinceNanos = nowNanos;
     }
 
@@ -60,6 +64,11 @@ public final class Ticket implements AutoCloseable {
             pausedNanos = READING;
             admission.resume(this);
         }
+    }
+
+    /** Says how much CPU the query took, before the ticket is closed. */
+    public void used(long cpuNanos) {
+        this.cpuNanos = cpuNanos;
     }
 
     long pausedFor(long nowNanos) {

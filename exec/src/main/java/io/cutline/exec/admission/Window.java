@@ -10,6 +10,9 @@ final class Window {
     /** With empty queues it doubles in this time, and with queues of twice the target it halves. */
     private static final double DOUBLING_NANOS = Duration.ofMillis(150).toNanos();
 
+    /** Longer queues narrow it no faster, so that one pause does not close it. */
+    private static final double MOST_LOAD = 4;
+
     /** No client port takes more connections. */
     private static final int MOST = 8192;
 
@@ -26,7 +29,7 @@ final class Window {
 
     /** @param load the queue delay, as a multiple of its target */
     void adjust(double load, int running, long elapsedNanos) {
-        double slack = Math.max(-1, 1 - load);
+        double slack = 1 - Math.min(load, MOST_LOAD);
         double most = Math.clamp(2L * running, resting, MOST);
         size = Math.clamp(size * Math.pow(2, slack * Math.min(1, elapsedNanos / DOUBLING_NANOS)), least, most);
     }

@@ -1,6 +1,7 @@
 package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.Priority;
 import io.cutline.core.data.Batch;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Codec;
@@ -50,8 +51,8 @@ record JoinTask(Engine.Query query, PhysicalPlan physicalPlan, long mostBytes) {
                 mostBytes / CHUNK_SHARE,
                 PAGES_PER_CHUNK * coordinator.settings().pageBytes());
         QueryRun run = new QueryRun(coordinator, query, coordinator.bigQueries().forTask(), _ -> physicalPlan);
-        CompletableFuture<Reply> reply =
-                CompletableFuture.supplyAsync(() -> read(run, chunkBytes), Thread::startVirtualThread);
+        CompletableFuture<Reply> reply = CompletableFuture.supplyAsync(
+                () -> read(run, chunkBytes), coordinator.cpu().executor(Priority.HEAVY));
         reply.whenComplete((_, _) -> run.close());
         return reply;
     }

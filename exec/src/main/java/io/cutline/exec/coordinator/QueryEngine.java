@@ -72,7 +72,8 @@ public final class QueryEngine implements Engine, AutoCloseable {
         coordinator = new Coordinator(
                 host,
                 settings,
-                new ExchangeManager(host.health(), host.scheduler(), host.catalog(), settings.branching()),
+                new ExchangeManager(
+                        host.health(), host.scheduler(), host.catalog(), settings.branching(), admission::heard),
                 worker,
                 new SampleCache(pool.child(MemoryUse.PLANS)),
                 new IdleCursors(pool.child(MemoryUse.QUERIES), host.scheduler()),

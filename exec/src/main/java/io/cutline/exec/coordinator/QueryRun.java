@@ -150,7 +150,7 @@ final class QueryRun implements Execution, OutputBuffer.Owner {
 
     @Override
     public Stats stats() {
-        return attempt.stats();
+        return attempt.stats().plusCpu(task.usedNanos());
     }
 
     @Override

@@ -335,6 +335,7 @@ final class Scans implements PhysicalPlanner.Counts {
         long bytes = 0;
         long retries = 0;
         long hedges = 0;
+        long cpuNanos = 0;
         for (ScanReport report : reports) {
             Traffic traffic = report.traffic();
             docsVisited.merge(report.scan.index(), traffic.docsVisited(), Long::sum);
@@ -342,7 +343,8 @@ final class Scans implements PhysicalPlanner.Counts {
             bytes += traffic.bytesSent() + traffic.bytesReceived();
             retries += traffic.retries();
             hedges += traffic.hedges();
+            cpuNanos += traffic.cpuNanos();
         }
-        return new Execution.Stats(keys, docsVisited, bytes, bytesSpilled, retries, hedges);
+        return new Execution.Stats(keys, docsVisited, bytes, bytesSpilled, retries, hedges).plusCpu(cpuNanos);
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.exec.exchange;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** Starts the exchanges of one node, as a coordinator or a relay, and holds what they learn and share. Thread-safe. */
 public final class ExchangeManager {
@@ -32,9 +34,17 @@ public final class ExchangeManager {
 
     final ShadowTraffic shadowTraffic;
     final Splits splits;
+    final BiConsumer<String, QueueDelay> queueDelays;
     private final SequencedMap<Integer, LatencyTracker> paces = new LinkedHashMap<>(16, 0.75f, true);
 
-    public ExchangeManager(PeerHealth health, Scheduler scheduler, Catalog catalog, Branching branching) {
+    /** @param queueDelays is told what each worker says of its queues */
+    public ExchangeManager(
+            PeerHealth health,
+            Scheduler scheduler,
+            Catalog catalog,
+            Branching branching,
+            BiConsumer<String, QueueDelay> queueDelays) {
+        this.queueDelays = queueDelays;
         this.health = health;
         transport = health.transport();
         this.scheduler = scheduler;

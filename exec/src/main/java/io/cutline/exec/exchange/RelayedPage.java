@@ -54,7 +54,7 @@ final class RelayedPage {
     }
 
     private ScanReply.Relayed answer(Packed rows, long tookNanos) {
-        var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos);
+        var work = new ScanReply.Work(exchange.traffic().docsVisited(), tookNanos, tookNanos, stage.queueDelay());
         var page = new ScanReply.Page(rows, exchange.unread(), List.of(), stage.isOrdered(), work);
         return new ScanReply.Relayed(page, exchange.hasGivenUp(), exchange.traffic());
     }

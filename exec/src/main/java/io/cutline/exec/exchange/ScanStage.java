@@ -4,7 +4,11 @@ import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.memory.Memory;
+import io.cutline.exec.admission.QueueDelays;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
@@ -40,8 +44,11 @@ final class ScanStage implements Stage<Packed> {
     private final ExchangeManager.LocalWorker local;
     private final FragmentHolders fragmentHolders;
     private final LatencyTracker latency;
+    private final QueueDelays delaysBelow = new QueueDelays();
     /** What this node was asked, if it is a relay. */
     private final Optional<ScanRequest> above;
+    /** Such a scan is meant to wait, so it is never overdue, and its times say nothing of its workers. */
+    private final boolean background;
 
     /** As of when the splits last got their nodes. */
     private IndexInfo index;
@@ -61,11 +68,17 @@ final class ScanStage implements Stage<Packed> {
         this.job = job;
         this.fragmentHolders = fragmentHolders;
         this.above = above;
+        background = above.map(ScanRequest::priority).orElseGet(CpuScheduler::inheritedPriority) == Priority.BACKGROUND;
         index = job.index();
         latency = exchanges.latency(job.shape());
         above.ifPresent(request -> timeout = Duration.ofMillis(request.timeoutMillis()));
         ordered = above.filter(ScanRequest::ordered).isPresent()
                 || job.cursors().stream().anyMatch(cursor -> cursor.afterSeqNo() >= 0);
+    }
+
+    /** For a relay's reply. It tells only of this scan's workers, or relays could echo an old delay to one another for ever. */
+    QueueDelay queueDelay() {
+        return delaysBelow.cluster(exchanges.scheduler.nanoTime());
     }
 
     boolean isOrdered() {
@@ -127,7 +140,8 @@ final class ScanStage implements Stage<Packed> {
     public Task<Packed> send(String node, List<Split> splits, List<ShardCursor> cursors, int splitsLeft) {
         var holder = new FragmentHolders.Holder(node, splits.getFirst().isRange());
         Optional<Packed> fragment = fragmentHolders.has(holder) ? Optional.empty() : Optional.of(job.fragment());
-        var request = new ScanRequest(job.id(), fragment, cursors, ordered, timeout.toMillis(), pageShare(splitsLeft));
+        var request = new ScanRequest(
+                job.id(), fragment, cursors, ordered, timeout.toMillis(), pageShare(splitsLeft), priority());
         // A worker keeps a large fragment to the end, so that more splits can follow it there without a second copy.
         if (job.fragment().isLarge()) {
             fragmentHolders.add(holder);
@@ -140,6 +154,10 @@ final class ScanStage implements Stage<Packed> {
         return above.map(
                         request -> request.pageShare() * (ordered || job.merge().isEmpty() ? splitsLeft : 1))
                 .orElse(1);
+    }
+
+    private Priority priority() {
+        return background ? Priority.BACKGROUND : isBulk() ? Priority.HEAVY : Priority.NORMAL;
     }
 
     private boolean isBulk() {
@@ -221,7 +239,11 @@ final class ScanStage implements Stage<Packed> {
             List<ShardCursor> asked = request.cursors();
             ScanReply.Work work = page.work();
             Peer peer = exchanges.health.peer(to.node());
-            if (page.refusals().isEmpty()) {
+            exchanges.queueDelays.accept(to.node(), work.queue());
+            above.ifPresent(_ -> delaysBelow.note(to.node(), work.queue(), exchanges.scheduler.nanoTime()));
+            if (!page.refusals().isEmpty()) {
+                peer.delayed(tookNanos + REFUSAL_NANOS);
+            } else if (!background) {
                 peer.delayed(Math.max(0, tookNanos - work.cpuNanos()));
                 if (!to.relay()) {
                     long queuedNanos = work.busyNanos() - work.cpuNanos();
@@ -229,11 +251,9 @@ final class ScanStage implements Stage<Packed> {
                     exchanges.usualWait.record(queuedNanos);
                 }
                 tracker().record(work, asked.size(), tookNanos);
-            } else {
-                peer.delayed(tookNanos + REFUSAL_NANOS);
             }
             var slowest = new Traffic.Slowest(to.node(), asked.getFirst().shard(), asked.size(), tookNanos);
-            return before.received(page.rows().encodedSize(), work.docsVisited(), slowest);
+            return before.received(page.rows().encodedSize(), work, slowest);
         }
 
         @Override
@@ -245,7 +265,7 @@ final class ScanStage implements Stage<Packed> {
         public OptionalLong patienceNanos() {
             long nanos = tracker()
                     .patienceNanos(request.cursors().size(), job.fragment().size());
-            return OptionalLong.of(to.relay() ? RELAY_PATIENCE * nanos : nanos);
+            return background ? OptionalLong.empty() : OptionalLong.of(to.relay() ? RELAY_PATIENCE * nanos : nanos);
         }
 
         /** Relays have a pace of their own, and another at each level. */

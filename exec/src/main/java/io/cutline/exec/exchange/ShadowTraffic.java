@@ -1,6 +1,7 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.cluster.health.Peer;
+import io.cutline.core.cpu.Priority;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.exec.task.WorkerCalls;
@@ -75,8 +76,8 @@ final class ShadowTraffic {
             if (light && waiting.compareAndSet(false, true)) {
                 long dueNanos = now()
                         + latency.patienceNanos(cursors.size(), job.fragment().size());
-                var request =
-                        new ScanRequest(job.id(), Optional.of(job.fragment()), cursors, false, TIMEOUT.toMillis(), 1);
+                var request = new ScanRequest(
+                        job.id(), Optional.of(job.fragment()), cursors, false, TIMEOUT.toMillis(), 1, Priority.NORMAL);
                 exchanges
                         .transport
                         .call(node, WorkerCalls.SCAN, request, TIMEOUT)

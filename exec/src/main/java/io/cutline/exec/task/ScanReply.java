@@ -36,13 +36,9 @@ public sealed interface ScanReply {
 
     /**
      * @param cpuNanos the part of {@code busyNanos} for which the request's first thread had a core
-     * @param queue the worker's, as it replied
+     * @param queue the worker's as it replied, or that of the workers below a relay
      */
-    record Work(long docsVisited, long busyNanos, long cpuNanos, QueueDelay queue) {
-        public Work(long docsVisited, long busyNanos, long cpuNanos) {
-            this(docsVisited, busyNanos, cpuNanos, QueueDelay.NONE);
-        }
-    }
+    record Work(long docsVisited, long busyNanos, long cpuNanos, QueueDelay queue) {}
 
     record Refusal(int shard, Reason reason) {}
 

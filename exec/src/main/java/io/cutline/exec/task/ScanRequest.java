@@ -1,5 +1,6 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.cpu.Priority;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.UUID;
  * @param ordered whether to read in order of sequence number, which is slower but can stop anywhere
  * @param timeoutMillis after this long nobody is waiting
  * @param pageShare how many times smaller than usual the page should be, since a relay gathers several
+ * @param priority at which the worker starts it
  */
 public record ScanRequest(
         UUID scan,
@@ -20,4 +22,5 @@ public record ScanRequest(
         List<ShardCursor> cursors,
         boolean ordered,
         long timeoutMillis,
-        int pageShare) {}
+        int pageShare,
+        Priority priority) {}

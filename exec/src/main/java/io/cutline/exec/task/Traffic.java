@@ -14,22 +14,33 @@ public record Traffic(
         long bytesSent,
         long bytesReceived,
         long docsVisited,
+        long cpuNanos,
         Slowest slowest) {
-    public static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0, new Slowest("", 0, 0, 0));
+    public static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0, 0, 0, new Slowest("", 0, 0, 0));
 
     public record Slowest(String node, int firstShard, int shards, long nanos) {}
 
     public Traffic sent(long bytes) {
         return new Traffic(
-                requests + 1, relays, retries, hedges, bytesSent + bytes, bytesReceived, docsVisited, slowest);
+                requests + 1,
+                relays,
+                retries,
+                hedges,
+                bytesSent + bytes,
+                bytesReceived,
+                docsVisited,
+                cpuNanos,
+                slowest);
     }
 
     public Traffic retried() {
-        return new Traffic(requests, relays, retries + 1, hedges, bytesSent, bytesReceived, docsVisited, slowest);
+        return new Traffic(
+                requests, relays, retries + 1, hedges, bytesSent, bytesReceived, docsVisited, cpuNanos, slowest);
     }
 
     public Traffic hedged() {
-        return new Traffic(requests, relays, retries, hedges + 1, bytesSent, bytesReceived, docsVisited, slowest);
+        return new Traffic(
+                requests, relays, retries, hedges + 1, bytesSent, bytesReceived, docsVisited, cpuNanos, slowest);
     }
 
     /** Adds what a relay did for it. */
@@ -42,6 +53,7 @@ public record Traffic(
                 bytesSent + below.bytesSent,
                 bytesReceived + below.bytesReceived,
                 docsVisited,
+                cpuNanos,
                 slowest);
     }
 
@@ -55,12 +67,21 @@ public record Traffic(
                 bytesSent + next.bytesSent,
                 bytesReceived + next.bytesReceived,
                 docsVisited + next.docsVisited,
+                cpuNanos + next.cpuNanos,
                 next.slowest.nanos() > slowest.nanos() ? next.slowest : slowest);
     }
 
-    public Traffic received(long bytes, long docs, Slowest request) {
+    public Traffic received(long bytes, ScanReply.Work work, Slowest request) {
         Slowest slower = request.nanos() > slowest.nanos() ? request : slowest;
         return new Traffic(
-                requests, relays, retries, hedges, bytesSent, bytesReceived + bytes, docsVisited + docs, slower);
+                requests,
+                relays,
+                retries,
+                hedges,
+                bytesSent,
+                bytesReceived + bytes,
+                docsVisited + work.docsVisited(),
+                cpuNanos + work.cpuNanos(),
+                slower);
     }
 }

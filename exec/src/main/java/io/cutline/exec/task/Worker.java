@@ -4,7 +4,6 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
-import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
@@ -90,11 +89,7 @@ public final class Worker implements AutoCloseable {
     public CompletableFuture<ScanReply> start(ScanRequest request, boolean staysHere) {
         CompletableFuture<ScanReply> reply = new CompletableFuture<>();
         long arrivedNanos = System.nanoTime();
-        boolean heavy =
-                request.ordered() || request.fragment().filter(Packed::isLarge).isPresent();
-        cpu.start(
-                new Task(heavy ? Priority.HEAVY : Priority.NORMAL),
-                () -> answer(request, arrivedNanos, staysHere, reply, reply::isDone));
+        cpu.start(new Task(request.priority()), () -> answer(request, arrivedNanos, staysHere, reply, reply::isDone));
         return reply;
     }
 

@@ -51,7 +51,7 @@ class AdmissionTest {
         tickets.stream().limit(begun(tickets)).forEach(Ticket::pause);
         long before = begun(tickets);
         sim.run(Duration.ofMillis(100));
-        assertThat(begun(tickets)).isEqualTo(tickets.size()).isGreaterThan(before);
+        assertThat(begun(tickets)).isGreaterThanOrEqualTo(before + admission.shortWindow());
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.QueueDelay;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Mapping;
@@ -136,7 +137,8 @@ final class SimulatedScans {
                         return CompletableFuture.completedFuture(state());
                     }
                 },
-                branching);
+                branching,
+                (_, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
     }
@@ -225,7 +227,8 @@ final class SimulatedScans {
                 remaining,
                 refusals,
                 false,
-                new ScanReply.Work(rows.size(), wait.plus(serviceTime).toNanos(), serviceTime.toNanos()));
+                new ScanReply.Work(
+                        rows.size(), wait.plus(serviceTime).toNanos(), serviceTime.toNanos(), QueueDelay.NONE));
     }
 
     /** Starts a scan at each interval, and runs until the last has begun. */

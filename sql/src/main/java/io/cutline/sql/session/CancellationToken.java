@@ -76,6 +76,10 @@ final class CancellationToken implements AutoCloseable {
         }
     }
 
+    void used(long cpuNanos) {
+        ticket.ifPresent(held -> held.used(cpuNanos));
+    }
+
     void onClose(Runnable action) {
         closed = action;
     }

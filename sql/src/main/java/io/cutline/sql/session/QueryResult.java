@@ -159,6 +159,7 @@ final class QueryResult implements Result {
             try (Run _ = run;
                     watch) {
                 owner.closed(this);
+                watch.used(stats().cpuNanos());
             }
         }
     }

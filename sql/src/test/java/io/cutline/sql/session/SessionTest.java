@@ -11,6 +11,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
+import io.cutline.exec.admission.Ticket;
 import io.cutline.plan.logical.Plan;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
@@ -22,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +84,25 @@ class SessionTest {
         session.chargeParameters(0);
         run("DEALLOCATE ALL");
         assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void aQueryThatIsRefusedAtTheDoorIsNotPlannedAndTakesNoCut() {
+        List<Ticket> others = Stream.generate(() -> node.admission.enter(0, Duration.ZERO))
+                .limit(node.admission.shortWindow())
+                .toList();
+        run("SET cutline.max_queue_wait = '300ms'");
+        var refused = CompletableFuture.runAsync(
+                () -> fails("SELECT missing FROM orders", ErrorCode.OVERLOADED), Thread::startVirtualThread);
+        while (!refused.isDone()) {
+            node.pass(Duration.ofMillis(300));
+        }
+        refused.join();
+        assertThat(node.wanted).isEmpty();
+
+        others.getFirst().close();
+        run(QUERY + ";" + QUERY);
+        node.pass(Duration.ofMillis(300));
     }
 
     @Test

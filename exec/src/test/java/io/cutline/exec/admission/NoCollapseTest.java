@@ -1,0 +1,135 @@
+package io.cutline.exec.admission;
+
+import static io.cutline.exec.admission.SimulatedLoad.capacity;
+import static io.cutline.exec.admission.SimulatedLoad.millisAt;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.exec.admission.SimulatedLoad.Kind;
+import io.cutline.exec.admission.SimulatedLoad.Outcome;
+import io.cutline.simulation.Seeds;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The promise of no collapse, for queries. All times are simulated. */
+class NoCollapseTest {
+    private static final Kind LIGHT = new Kind(1, 0.25, 3);
+    private static final List<Kind> MIX =
+            List.of(LIGHT, new Kind(2, 0.5, 12), new Kind(3, 0.24, 30), new Kind(4, 0.01, 150));
+    private static final double USUAL_RATE = 300;
+
+    /** Healthy until 5 s, over capacity until 25 s, and healthy again until 35 s. */
+    private static void surge(SimulatedLoad load, double times) {
+        load.offer(MIX, USUAL_RATE, ofSeconds(35));
+        load.sim.run(ofSeconds(5));
+        load.offer(MIX, times * capacity(MIX) - USUAL_RATE, ofSeconds(20));
+        load.sim.run(ofSeconds(150));
+    }
+
+    private static void assertNoCollapse(SimulatedLoad load, double capacity) {
+        assertThat(load.rate(7, 25, _ -> true)).as("answers a second").isGreaterThan(0.9 * capacity);
+        for (Kind kind : MIX) {
+            assertThat(load.rate(7, 25, kind::equals)).as("%s", kind).isGreaterThan(0.5 * kind.share() * capacity);
+        }
+        List<Outcome> surge = load.sent(5, 25, _ -> true);
+        assertThat(surge.stream().mapToLong(Outcome::begunNanos).max().orElseThrow())
+                .as("the longest wait at the door")
+                .isLessThanOrEqualTo(SimulatedLoad.MAX_WAIT.toNanos());
+        assertThat(millisAt(0.99, surge.stream().filter(Outcome::answered).toList()))
+                .as("p99 of the answers")
+                .isLessThan(2500);
+        assertThat(millisAt(0.5, surge.stream().filter(one -> !one.answered()).toList()))
+                .as("median of the refusals")
+                .isZero();
+        assertThat(load.sent(30, 35, _ -> true)).allMatch(Outcome::answered);
+        assertThat(millisAt(0.95, load.sent(30, 35, _ -> true)))
+                .as("p95 afterwards")
+                .isLessThan(2 * millisAt(0.95, load.sent(0, 5, _ -> true)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void beyondItsCapacityAClusterAnswersAtNearlyItsFullRateAndRecovers(int times) {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            surge(load, times);
+            assertNoCollapse(load, capacity(MIX));
+        });
+    }
+
+    @Test
+    void thatFailsIfNothingIsRefusedOrTheWindowHearsOfNoQueue() {
+        SimulatedLoad patient = new SimulatedLoad(0);
+        patient.maxWait = Duration.ZERO;
+        surge(patient, 2);
+        assertThatThrownBy(() -> assertNoCollapse(patient, capacity(MIX))).hasMessageContaining("wait at the door");
+
+        SimulatedLoad deaf = new SimulatedLoad(0);
+        deaf.deaf = true;
+        surge(deaf, 2);
+        assertThatThrownBy(() -> assertNoCollapse(deaf, capacity(MIX))).isInstanceOf(AssertionError.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 300, 3000})
+    void lightQueriesAreAnsweredPromptlyInAFloodOfHeavierOnes(int cpuMillis) {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            List<Kind> flood = List.of(new Kind(9, 1, cpuMillis));
+            load.offer(List.of(LIGHT), 400, ofSeconds(40));
+            load.offer(flood, 4 * capacity(flood), ofSeconds(40));
+            load.sim.run(ofSeconds(150));
+            assertThat(load.sent(0, 40, LIGHT::equals)).allMatch(Outcome::answered);
+            assertThat(millisAt(0.99, load.sent(0, 40, LIGHT::equals))).isLessThan(150);
+            assertThat(load.rate(20, 40, flood::contains)).isGreaterThan(0.8 * capacity(flood));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 100_000})
+    void oneSlowOrSilentNodeClosesNoWindow(int slowness) {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            load.nodes.getLast().slowness = slowness;
+            load.offer(MIX, 0.6 * capacity(MIX), ofSeconds(15));
+            load.sim.run(ofSeconds(25));
+            assertThat(load.outcomes).allMatch(Outcome::answered);
+            assertThat(load.outcomes.stream()
+                            .filter(one -> one.begunNanos() > 0)
+                            .count())
+                    .as("queries that waited at the door")
+                    .isLessThan(load.outcomes.size() / 100);
+        });
+    }
+
+    @Test
+    void queriesThatAreStuckOnALostShardHoldUpNoOthers() {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            load.offer(List.of(new Kind(9, 1, 0)), 1000, ofSeconds(15));
+            load.offer(MIX, USUAL_RATE, ofSeconds(15));
+            load.sim.run(ofSeconds(25));
+            assertThat(load.sent(0, 15, MIX::contains)).allMatch(one -> one.answered() && one.begunNanos() < 100e6);
+        });
+    }
+
+    @Test
+    void clientsThatEachWaitForTheirAnswerAreNotRefusedWhileTheQueueIsShortEnough() {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            for (int client = 0; client < 1000; client++) {
+                askAgainAndAgain(load);
+            }
+            load.sim.run(ofSeconds(15));
+            assertThat(load.outcomes).hasSizeGreaterThan(20_000).allMatch(Outcome::answered);
+        });
+    }
+
+    private static void askAgainAndAgain(SimulatedLoad load) {
+        load.send(MIX.get(1), () -> askAgainAndAgain(load));
+    }
+}
