@@ -22,29 +22,17 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
-    /** The pauses of one checkpoint together. Without them, flushes, fsyncs and the merges that follow come in a burst. */
-    private static final Duration SPREAD_COMMITS_OVER = Duration.ofSeconds(22);
-
-    private static final Duration MAX_PAUSE_BETWEEN_COMMITS = Duration.ofMillis(100);
-
-    /** A small shard's commit mostly waits for its syncs. */
-    private static final int HURRIED_REPLICAS_AT_ONCE = 8;
-
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
@@ -55,7 +43,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
-    private final AtomicInteger hurried = new AtomicInteger();
     private final ThreadScheduler holds = new ThreadScheduler("holds");
     private final ExecutorService reads = new ThreadPoolExecutor(
             4,
@@ -64,8 +51,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(MAX_QUEUED_READS),
             Thread.ofPlatform().name("group-reads-", 0).daemon().factory());
-    private final ScheduledExecutorService checkpoints = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("checkpoints").daemon().factory());
+    private final Checkpoints checkpoints;
 
     public DataService(
             Transport transport,
@@ -84,11 +70,8 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
         // Nodes that start together should not commit together.
         long everyMillis = CHECKPOINT_EVERY.toMillis();
-        checkpoints.scheduleAtFixedRate(
-                this::checkpoint,
-                everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2),
-                everyMillis,
-                TimeUnit.MILLISECONDS);
+        long firstMillis = everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2);
+        checkpoints = new Checkpoints(replicas::values, Duration.ofMillis(firstMillis), CHECKPOINT_EVERY);
     }
 
     /**
@@ -134,30 +117,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      * need not wait: a replica that is closed meanwhile keeps its last checkpoint.
      */
     public CompletableFuture<Void> checkpointNow() {
-        hurried.incrementAndGet();
-        return CompletableFuture.runAsync(this::checkpointTogether, checkpoints)
-                .whenComplete((_, _) -> hurried.decrementAndGet());
-    }
-
-    private void checkpointTogether() {
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                HURRIED_REPLICAS_AT_ONCE,
-                Thread.ofPlatform().name("checkpoints-", 0).daemon().factory())) {
-            replicas.values().forEach(replica -> threads.execute(() -> replica.checkpoint(() -> {})));
-        }
-    }
-
-    private void checkpoint() {
-        int shards =
-                replicas.values().stream().mapToInt(GroupReplica::shardCount).sum();
-        long pauseNanos =
-                Math.min(MAX_PAUSE_BETWEEN_COMMITS.toNanos(), SPREAD_COMMITS_OVER.toNanos() / Math.max(1, shards));
-        for (GroupReplica replica : replicas.values()) {
-            // A hurried checkpoint is waiting for this thread, and takes the rest.
-            if (hurried.get() == 0) {
-                replica.checkpoint(() -> LockSupport.parkNanos(hurried.get() > 0 ? 0 : pauseNanos));
-            }
-        }
+        return checkpoints.now();
     }
 
     @Override
@@ -233,7 +193,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     /** Close the replicas first. */
     @Override
     public void close() {
-        checkpoints.shutdown();
+        checkpoints.close();
         reads.shutdown();
         holds.close();
     }

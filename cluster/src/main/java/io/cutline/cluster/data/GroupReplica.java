@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
-public final class GroupReplica implements Replica {
+public final class GroupReplica implements Replica, Checkpoints.Target {
     private final GroupMachine machine;
     private final Timeline timeline;
     private final RaftReplica raft;
@@ -58,7 +58,8 @@ public final class GroupReplica implements Replica {
     }
 
     /** Makes all that is applied durable, so that the log before it can go. A failure fails the replica. */
-    void checkpoint(Runnable betweenShards) {
+    @Override
+    public void checkpoint(Runnable betweenShards) {
         try {
             machine.checkpoint(betweenShards);
         } catch (IOException | RuntimeException e) {
@@ -94,7 +95,8 @@ public final class GroupReplica implements Replica {
         return role == RaftReplica.Role.FOLLOWER || role == RaftReplica.Role.LEADER;
     }
 
-    int shardCount() {
+    @Override
+    public int shardCount() {
         return machine.files().shards().size();
     }
 

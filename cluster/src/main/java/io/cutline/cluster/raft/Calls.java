@@ -2,6 +2,7 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.wire.Tag;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.zip.CRC32C;
@@ -25,7 +26,10 @@ final class Calls {
     }
 
     /** One stretch of one file of a snapshot. */
-    public record Piece(UUID group, long term, UUID transfer, String file, long offset, byte[] bytes, long checksum) {}
+    public record Piece(String file, long offset, byte[] bytes, long checksum) {}
+
+    /** A group's files are many and mostly small, so one call carries as many pieces as fit. */
+    public record Pieces(UUID group, long term, UUID transfer, List<Piece> pieces) {}
 
     /** @param configuration the log entry that names the voters, since the log that held it is replaced */
     public record Install(
@@ -43,7 +47,7 @@ final class Calls {
     /** An empty append, sent while the leader waits for the reply to something larger. */
     static final Rpc<Append, AppendReply> PING = Rpc.of("raft.ping", Rpc.Lane.CONTROL, Append.class, AppendReply.class);
 
-    static final Rpc<Piece, Rpc.Empty> PIECE = Rpc.of("raft.piece", Rpc.Lane.BULK, Piece.class, Rpc.Empty.class);
+    static final Rpc<Pieces, Rpc.Empty> PIECES = Rpc.of("raft.pieces", Rpc.Lane.BULK, Pieces.class, Rpc.Empty.class);
     static final Rpc<Install, Rpc.Empty> INSTALL =
             Rpc.of("raft.install", Rpc.Lane.BULK, Install.class, Rpc.Empty.class);
 

@@ -5,6 +5,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.settings.NodeSetting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class RatisHost implements RaftHost {
     private final RaftSettings settings;
     private final PeerHealth health;
     private final TermChecks termChecks;
-    private final Throttle throttle = new Throttle();
+    private final Throttle throttle = new Throttle(NodeSetting.RECOVERY_RATE.value());
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
 
     public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
@@ -62,7 +63,7 @@ public final class RatisHost implements RaftHost {
                 RecoveryElection.PROMISE,
                 RecoveryElection.Claim::group,
                 (replica, claim) -> replica.inbox().promise(claim));
-        route(Calls.PIECE, Calls.Piece::group, (replica, piece) -> done(replica.receive(piece)));
+        route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
     }
 
@@ -92,11 +93,6 @@ public final class RatisHost implements RaftHost {
         replica.start();
         replicas.put(group, replica);
         return replica;
-    }
-
-    /** Limits the snapshot bytes that this node sends and receives, together. It starts at 100 MB a second. */
-    public void setSnapshotRate(long bytesPerSecond) {
-        throttle.setRate(bytesPerSecond);
     }
 
     Transport transport() {

@@ -214,11 +214,16 @@ final class RatisReplica implements RaftReplica, LogView {
         });
     }
 
-    CompletableFuture<Void> receive(Calls.Piece piece) {
+    CompletableFuture<Void> receive(Calls.Pieces sent) {
         return errand(() -> {
-            inbox.requireFollower(piece.term());
-            wiring.throttle().pass(piece.bytes().length);
-            failOnError(() -> receiver.write(piece));
+            inbox.requireFollower(sent.term());
+            wiring.throttle()
+                    .pass(sent.pieces().stream()
+                            .mapToInt(piece -> piece.bytes().length)
+                            .sum());
+            for (Calls.Piece piece : sent.pieces()) {
+                failOnError(() -> receiver.write(sent.transfer(), piece));
+            }
         });
     }
 

@@ -5,15 +5,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
 /** Gathers a snapshot's files in a folder. A new transfer replaces an unfinished one. */
 final class SnapshotReceiver implements AutoCloseable {
+    private static final int SYNCS_AT_ONCE = 8;
+
     private final Path folder;
     private Optional<UUID> transfer = Optional.empty();
     private boolean closed;
@@ -23,11 +29,11 @@ final class SnapshotReceiver implements AutoCloseable {
         discard();
     }
 
-    synchronized void write(Calls.Piece piece) throws IOException {
+    synchronized void write(UUID transferId, Calls.Piece piece) throws IOException {
         if (Calls.checksum(piece.bytes()) != piece.checksum()) {
             throw ErrorCode.UNAVAILABLE.error("a piece of ", piece.file(), " was damaged on its way");
         }
-        join(piece.transfer());
+        join(transferId);
         Path file = resolve(piece.file());
         requireSize(file, piece.offset());
         Files.createDirectories(file.getParent());
@@ -43,15 +49,28 @@ final class SnapshotReceiver implements AutoCloseable {
             }
             requireSize(resolve(file.getKey()), file.getValue());
         }
-        try (Stream<Path> paths = Files.walk(folder)) {
-            for (Path path : paths.toList()) {
-                IOUtils.fsync(path, Files.isDirectory(path));
-            }
-        }
+        syncAll();
         try {
             take.accept(folder);
         } finally {
             discard();
+        }
+    }
+
+    /** Several at a time, since a disk serves syncs that wait together as one. */
+    private void syncAll() throws IOException {
+        try (Stream<Path> paths = Files.walk(folder);
+                ExecutorService threads = Executors.newFixedThreadPool(
+                        SYNCS_AT_ONCE,
+                        Thread.ofPlatform().name("snapshot-sync-", 0).daemon().factory())) {
+            List<Future<Path>> syncs = paths.map(path -> threads.submit(() -> {
+                        IOUtils.fsync(path, Files.isDirectory(path));
+                        return path;
+                    }))
+                    .toList();
+            for (Future<Path> sync : syncs) {
+                Futures.await(sync);
+            }
         }
     }
 

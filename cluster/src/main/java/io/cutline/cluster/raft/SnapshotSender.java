@@ -6,7 +6,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -21,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Sends the machine's files to followers that are too far behind for the log. */
 final class SnapshotSender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-    private static final int PIECE_BYTES = 1 << 20;
+    private static final int CALL_BYTES = 1 << 20;
     private static final Duration PIECE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration INSTALL_TIMEOUT = Duration.ofMinutes(10);
 
@@ -33,7 +35,7 @@ final class SnapshotSender implements AutoCloseable {
         this.wiring = wiring;
     }
 
-    /** Gives the position that the follower has installed. Cancelling stops it after the piece under way. */
+    /** Gives the position that the follower has installed. Cancelling stops it after the call under way. */
     Future<Machine.Position> send(String node, long term) {
         CompletableFuture<Machine.Position> result = new CompletableFuture<>();
         threads.execute(() -> {
@@ -55,6 +57,8 @@ final class SnapshotSender implements AutoCloseable {
         private final String node;
         private final long term;
         private final CompletableFuture<Machine.Position> result;
+        private final List<Calls.Piece> unsent = new ArrayList<>();
+        private int unsentBytes;
 
         Transfer(String node, long term, CompletableFuture<Machine.Position> result) {
             this.node = node;
@@ -63,34 +67,51 @@ final class SnapshotSender implements AutoCloseable {
         }
 
         void run(Machine.Snapshot snapshot) throws IOException, ExecutionException, InterruptedException {
+            long startNanos = System.nanoTime();
             Map<String, Long> sizes = new LinkedHashMap<>();
             for (Map.Entry<String, Path> file : snapshot.files().entrySet()) {
                 sizes.put(file.getKey(), sendFile(file.getKey(), file.getValue()));
             }
+            sendUnsent();
+            long sentNanos = System.nanoTime();
             byte[] configuration = wiring.folder().configuration().orElseThrow().toByteArray();
             call(
                     Calls.INSTALL,
                     new Calls.Install(wiring.group(), term, id, snapshot.position(), sizes, configuration),
                     INSTALL_TIMEOUT);
-            LOG.info("Sent {} files of {} at {} to {}", sizes.size(), wiring.group(), snapshot.position(), node);
+            LOG.info(
+                    "Sent {} files of {} at {} to {}: {} MB in {} ms, and {} ms to install",
+                    sizes.size(),
+                    wiring.group(),
+                    snapshot.position(),
+                    node,
+                    sizes.values().stream().mapToLong(Long::longValue).sum() >> 20,
+                    (sentNanos - startNanos) / 1_000_000,
+                    (System.nanoTime() - sentNanos) / 1_000_000);
             result.complete(snapshot.position());
         }
 
         private long sendFile(String name, Path file) throws IOException, ExecutionException, InterruptedException {
             try (InputStream in = Files.newInputStream(file)) {
                 long offset = 0;
-                byte[] bytes;
-                do {
-                    bytes = in.readNBytes(PIECE_BYTES);
-                    wiring.throttle().pass(bytes.length);
-                    call(
-                            Calls.PIECE,
-                            new Calls.Piece(wiring.group(), term, id, name, offset, bytes, Calls.checksum(bytes)),
-                            PIECE_TIMEOUT);
+                while (true) {
+                    byte[] bytes = in.readNBytes(CALL_BYTES - unsentBytes);
+                    unsent.add(new Calls.Piece(name, offset, bytes, Calls.checksum(bytes)));
+                    unsentBytes += bytes.length;
                     offset += bytes.length;
-                } while (bytes.length == PIECE_BYTES);
-                return offset;
+                    if (unsentBytes < CALL_BYTES) {
+                        return offset;
+                    }
+                    sendUnsent();
+                }
             }
+        }
+
+        private void sendUnsent() throws ExecutionException, InterruptedException {
+            wiring.throttle().pass(unsentBytes);
+            call(Calls.PIECES, new Calls.Pieces(wiring.group(), term, id, List.copyOf(unsent)), PIECE_TIMEOUT);
+            unsent.clear();
+            unsentBytes = 0;
         }
 
         private <Q> void call(Rpc<Q, Rpc.Empty> rpc, Q request, Duration timeout)

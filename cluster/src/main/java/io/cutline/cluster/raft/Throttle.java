@@ -4,14 +4,12 @@ import java.time.Duration;
 
 /** Spaces out the snapshot bytes that a node sends and receives, so that recovery leaves room for queries. */
 final class Throttle {
-    private long bytesPerSecond = 100_000_000;
+    private final long bytesPerSecond;
     private long freeAtNanos = System.nanoTime();
 
-    synchronized void setRate(long bytesPerSecond) {
-        if (bytesPerSecond <= 0) {
-            throw new IllegalArgumentException("the rate must be positive, not " + bytesPerSecond);
-        }
-        this.bytesPerSecond = bytesPerSecond;
+    /** @param bytesPerSecond 0 for no limit */
+    Throttle(long bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond == 0 ? Long.MAX_VALUE : bytesPerSecond;
     }
 
     void pass(int bytes) throws InterruptedException {

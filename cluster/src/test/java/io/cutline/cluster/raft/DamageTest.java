@@ -173,12 +173,12 @@ class DamageTest {
         byte[] bytes = {1, 2, 3};
         long checksum = Calls.checksum(bytes);
         try (SnapshotReceiver receiver = new SnapshotReceiver(folder.resolve("in"))) {
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum + 1)))
+            assertThatThrownBy(() -> receiver.write(id, new Calls.Piece("f", 0, bytes, checksum + 1)))
                     .hasMessageContaining("damaged");
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "../f", 0, bytes, checksum)))
+            assertThatThrownBy(() -> receiver.write(id, new Calls.Piece("../f", 0, bytes, checksum)))
                     .hasMessageContaining("may not hold");
-            receiver.write(new Calls.Piece(id, 1, id, "f", 0, bytes, checksum));
-            assertThatThrownBy(() -> receiver.write(new Calls.Piece(id, 1, id, "f", 6, bytes, checksum)))
+            receiver.write(id, new Calls.Piece("f", 0, bytes, checksum));
+            assertThatThrownBy(() -> receiver.write(id, new Calls.Piece("f", 6, bytes, checksum)))
                     .hasMessageContaining("not 6");
             Calls.Install install =
                     new Calls.Install(id, 1, id, Machine.Position.NONE, Map.of("f", 3L, "g", 0L), bytes);

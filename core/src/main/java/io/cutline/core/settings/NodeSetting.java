@@ -35,6 +35,10 @@ public enum NodeSetting {
     VIEW_MEMORY(Kind.BYTES, "16%", "What a node may keep for repeated queries. 0 turns views off."),
     VIEW_OWNERS(Kind.count(1), "3", "How many nodes keep the views over one large index. Each fetches its changes."),
     VIEW_EAGER(Kind.FLAG, "false", "Keeps a view whatever it costs. For tests."),
+    RECOVERY_RATE(
+            Kind.BYTES,
+            "100mb",
+            "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
     KEEP_RECENT_QUERIES(
             Kind.TIME, "24h", "How long a query and its constants may be kept to warm up on. 0s keeps none.");
