@@ -2,21 +2,26 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 
 /**
  * Ratis's state machine: puts parts together and hands them to the {@link Machine}. It never throws at Ratis, whose
@@ -24,6 +29,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
  */
 final class Applier extends BaseStateMachine {
     private final Wiring wiring;
+    private final Supplier<RaftLog> log;
     private final List<ByteString> parts = new ArrayList<>();
     private long lastCallId;
     private boolean halted;
@@ -31,8 +37,9 @@ final class Applier extends BaseStateMachine {
     private volatile Machine.Position durable;
 
     /** @param appliedIndex how far an earlier run took the machine, which may be past what is durable */
-    Applier(Wiring wiring, Machine.Position durable, long appliedIndex) {
+    Applier(Wiring wiring, Machine.Position durable, long appliedIndex, Supplier<RaftLog> log) {
         this.wiring = wiring;
+        this.log = log;
         this.durable = durable;
         this.appliedIndex = Math.max(appliedIndex, durable.index());
         setLastAppliedTermIndex(TermIndex.valueOf(durable.term(), durable.index()));
@@ -152,6 +159,21 @@ final class Applier extends BaseStateMachine {
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    /**
+     * Ratis calls this just before it closes the log, also when it closes itself. Version 3.3.0 then holds the log's lock while it
+     * waits for the thread that evicts from the log's cache, which may be waiting for that lock. So that thread is stopped here.
+     */
+    @Override
+    public void close() throws IOException {
+        try {
+            Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
+            eviction.setAccessible(true);
+            ((AwaitToRun) eviction.get(log.get())).close();
+        } catch (ReflectiveOperationException e) {
+            throw new IOException("this version of Ratis keeps its log's cache in another way", e);
         }
     }
 

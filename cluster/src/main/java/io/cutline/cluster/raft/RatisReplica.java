@@ -105,7 +105,7 @@ final class RatisReplica implements RaftReplica, LogView {
         return inbox;
     }
 
-    private RatisRun running() {
+    RatisRun running() {
         if (stopped.get()) {
             throw ErrorCode.UNAVAILABLE.error("the replica of group ", wiring.group(), " has stopped");
         }

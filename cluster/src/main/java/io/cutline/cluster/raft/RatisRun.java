@@ -55,7 +55,7 @@ final class RatisRun implements AutoCloseable {
                 wiring.folder().configuration().map(RatisRun::namesIn).orElse(members);
         String self = wiring.transport().self();
         groupId = RaftGroupId.valueOf(wiring.group());
-        applier = new Applier(wiring, durable, appliedIndex);
+        applier = new Applier(wiring, durable, appliedIndex, this::log);
         link = new RatisLink(wiring);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self))
@@ -86,6 +86,10 @@ final class RatisRun implements AutoCloseable {
         return nodes.stream()
                 .map(node -> RaftPeer.newBuilder().setId(node).build())
                 .toList();
+    }
+
+    RaftLog log() {
+        return division.getRaftLog();
     }
 
     RaftServer server() {

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import static io.cutline.cluster.raft.TestGroup.eventually;
+import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,10 +12,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -72,6 +76,27 @@ class DamageTest {
                 group.start(name);
             }
             group.assertWhole();
+        }
+    }
+
+    /** The log's lock is fair, so holding it lines up the closing first, and the eviction from its cache behind that. */
+    @Test
+    void aReplicaClosesThoughItsLogIsAboutToEvictAFile() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(30, 8 << 10);
+            RatisRun run = ((RatisReplica) group.leader().replica).running();
+            var log = (RaftLogBase) run.log();
+            CompletableFuture<Void> closed;
+            try (var _ = log.readLock()) {
+                closed = CompletableFuture.runAsync(
+                        run::close, task -> Thread.ofPlatform().daemon().start(task));
+                throughout().until(() -> !closed.isDone());
+                for (long index = 0; index < 30; index++) {
+                    log.get(index);
+                }
+                throughout().until(() -> !closed.isDone());
+            }
+            assertThat(closed).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 
