@@ -80,3 +80,13 @@ The sweep of ten delays, 10 s at a leader and 10 s at the assembler, broke no pr
 - Raft's own messages take no detour. A follower that is cut off from its leader falls behind until the link heals, and health is yellow meanwhile.
 - Above 16 nodes, polls of the metadata go round a broken link only where the two nodes also share a group or a branch, since a thousand nodes cannot all ping its leader.
 - Pings cost a node up to 25 calls a second, twice that toward its fellow copies, and more while peers are slow. Among 1,000 simulated nodes the busiest went from 440 calls a second to 510. That has not been measured on real machines.
+
+## A relay's return stopped cuts
+
+After these changes, 1 of the 5,000 seeds of the simulation with relays failed (597): five seconds after the last fault one node's cut was
+1,548 ms old, against 1,500. Our first guess was that a route flapped between a head and its deputy. A fix for that left the seed failing, and was dropped.
+
+The trace showed two ordinary returns of a head, 0.7 s apart, each of which stopped cuts for about 0.75 s. A head that is passed over is still
+probed, but it did not probe those below it, so it came back with no reading of their clocks. That is older than the changes here, which only moved the
+seeds. Now it probes its branch for the last second of its wait, beside its deputy. In that seed no cut then got older than 500 ms, and
+`SlowNodeTest` has the story by itself.

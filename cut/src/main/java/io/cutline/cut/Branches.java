@@ -7,6 +7,7 @@ import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ import java.util.stream.Stream;
 final class Branches {
     /** Bounds the children of a node, however many others are late. */
     private static final int MAX_DEPUTIES = 4;
+
+    /** How long a head that returns probes its branch beside its deputy. A cut is younger than this when it is published. */
+    private static final Duration HAND_OVER = Duration.ofSeconds(1);
 
     /** A question that some branches could not be asked yet, as their clocks were not bracketed. */
     private record Inquiry(
@@ -105,6 +109,22 @@ final class Branches {
         return catalog.state().isUp(node) && health.peer(node).hasBeenWellFor(Peer.SETTLING);
     }
 
+    /**
+     * A head cannot relay until it has probed the clocks below it. So one that was passed over starts on those shortly before it
+     * takes its branch back, while its deputy still relays. Otherwise each return would stop cuts for most of a second.
+     */
+    private Map<String, List<String>> belowHeadsFitSoon(List<String> nodes) {
+        Map<String, List<String>> below = new HashMap<>();
+        for (Tree.Branch branch : tree.branches(nodes)) {
+            if (!branch.below().isEmpty()
+                    && catalog.state().isUp(branch.head())
+                    && health.peer(branch.head()).hasBeenWellFor(Peer.SETTLING.minus(HAND_OVER))) {
+                below.put(branch.head(), branch.below());
+            }
+        }
+        return below;
+    }
+
     void probe(List<String> nodes, CutCalls.Troubles troubles) {
         long now = scheduler.nanoTime();
 
@@ -115,6 +135,7 @@ final class Branches {
         // If no sibling is prompt the trouble is likely here, and no deputy would do better.
         boolean judging = siblings.stream().anyMatch(Link::isPrompt)
                 && branches.stream().anyMatch(branch -> !branch.below().isEmpty());
+        Map<String, List<String>> belowFitHeads = belowHeadsFitSoon(nodes);
         long bestNanos = siblings.stream().mapToLong(Link::roundTripNanos).min().orElse(0);
 
         for (Tree.Branch branch : branches) {
@@ -128,7 +149,7 @@ final class Branches {
                     .call(
                             branch.head(),
                             CutCalls.PROBE,
-                            new CutCalls.Probe(troubles, branch.below()),
+                            new CutCalls.Probe(troubles, belowFitHeads.getOrDefault(branch.head(), branch.below())),
                             CutCalls.ROUND_LIMIT)
                     .thenAccept(reading -> {
                         long received = scheduler.nanoTime();
