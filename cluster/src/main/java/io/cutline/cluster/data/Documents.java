@@ -56,7 +56,7 @@ public final class Documents {
     Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-        context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler));
+        context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health));
         scheduler.repeat(FORGET_EVERY, this::forgetUnused);
     }
 

@@ -1,5 +1,7 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.health.Peer;
+import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.Scheduler;
@@ -22,21 +24,24 @@ final class LeaderCache {
     /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
     private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
 
-    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
-    private static final Duration CHECK_GAP = Duration.ofMillis(20);
+    /** Less than it takes to elect another leader. */
+    private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
 
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
 
     private final Relays relays;
     private final Scheduler scheduler;
+    private final PeerHealth health;
     private final Map<UUID, Leader> known = new HashMap<>();
     private final Map<UUID, Long> nextPollNanos = new HashMap<>();
 
-    private final SequencedMap<UUID, GroupInfo> toCheck = new LinkedHashMap<>();
-    private boolean checking;
+    private final Checks ofQuietLeaders = new Checks(Duration.ofMillis(20));
+    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
+    private final Checks ofAnsweringLeaders = new Checks(Duration.ofMillis(200));
 
-    LeaderCache(Relays relays, Scheduler scheduler) {
+    LeaderCache(Relays relays, Scheduler scheduler, PeerHealth health) {
+        this.health = health;
         this.relays = relays;
         this.scheduler = scheduler;
     }
@@ -53,19 +58,36 @@ final class LeaderCache {
         known.computeIfPresent(group, (_, old) -> old.term() == leader.term() ? null : old);
     }
 
-    /** Polls a group whose leader is slow, in case there is a new one. Such groups take turns. */
-    void check(GroupInfo group) {
-        toCheck.put(group.id(), group);
-        if (!checking) {
-            checkNext();
-        }
+    /** Polls a group whose leader is slow, in case there is a new one. */
+    void check(GroupInfo group, Leader leader) {
+        Peer peer = health.peer(leader.node());
+        boolean answering = peer.nanosSinceHeard() < QUIET_NANOS && !peer.isSuspect();
+        (answering ? ofAnsweringLeaders : ofQuietLeaders).add(group);
     }
 
-    private void checkNext() {
-        checking = !toCheck.isEmpty();
-        if (checking) {
-            scheduler.schedule(CHECK_GAP, this::checkNext);
-            poll(toCheck.pollFirstEntry().getValue());
+    /** Groups that take turns to be polled. */
+    private final class Checks {
+        private final Duration gap;
+        private final SequencedMap<UUID, GroupInfo> waiting = new LinkedHashMap<>();
+        private boolean running;
+
+        Checks(Duration gap) {
+            this.gap = gap;
+        }
+
+        void add(GroupInfo group) {
+            waiting.put(group.id(), group);
+            if (!running) {
+                next();
+            }
+        }
+
+        private void next() {
+            running = !waiting.isEmpty();
+            if (running) {
+                scheduler.schedule(gap, this::next);
+                poll(waiting.pollFirstEntry().getValue());
+            }
         }
     }
 

@@ -110,7 +110,7 @@ final class LeaderCall {
                     .isPresent()) {
                 call.cancel(false);
             } else {
-                placement().ifPresent(context.leaders()::check);
+                placement().ifPresent(placed -> context.leaders().check(placed, leader));
                 watch(leader, call);
             }
         });
