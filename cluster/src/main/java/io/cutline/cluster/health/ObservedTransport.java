@@ -3,18 +3,21 @@ package io.cutline.cluster.health;
 import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
-/** Reports each node that replies to a call, be it with an error. */
+/** Reports each node that replies to a call, be it with an error, and when that call was sent. */
 final class ObservedTransport implements Transport {
     private final Transport transport;
-    private final Consumer<String> replied;
+    private final Scheduler clock;
+    private final ObjLongConsumer<String> replied;
 
-    ObservedTransport(Transport transport, Consumer<String> replied) {
+    ObservedTransport(Transport transport, Scheduler clock, ObjLongConsumer<String> replied) {
         this.transport = transport;
+        this.clock = clock;
         this.replied = replied;
     }
 
@@ -25,10 +28,11 @@ final class ObservedTransport implements Transport {
 
     @Override
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
+        long sentNanos = clock.nanoTime();
         CompletableFuture<R> reply = transport.call(node, rpc, request, timeout);
         reply.whenComplete((_, failure) -> {
             if (failure == null || (failure instanceof CutlineException && !(failure instanceof NoReply))) {
-                replied.accept(node);
+                replied.accept(node, sentNanos);
             }
         });
         return reply;

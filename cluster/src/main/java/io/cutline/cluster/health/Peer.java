@@ -139,9 +139,12 @@ public final class Peer {
         return queue.nanos(clock.nanoTime()) > OVERLOADED_NANOS;
     }
 
-    /** Notes its word on how long a request waited for a core. One long task must not make it look overloaded for long. */
+    /**
+     * Notes its word on how long a request waited for a core. That answers any probe, which may be stuck behind its pages. One
+     * long task must not make it look overloaded for long.
+     */
     public synchronized void queued(long nanos) {
-        heard();
+        replied(clock.nanoTime());
         queue.record(Math.min(nanos, MOST_GAP_NANOS), heardNanos);
     }
 
@@ -181,10 +184,13 @@ public final class Peer {
         }
     }
 
-    synchronized void heard() {
+    /** A node whose replies all come late is heard from all the time. So only a call that was sent after a probe can answer it. */
+    synchronized void replied(long sentNanos) {
         everHeard = true;
         heardNanos = clock.nanoTime();
-        askedNanos = OptionalLong.empty();
+        if (sentNanos - askedNanos.orElse(sentNanos) >= 0) {
+            askedNanos = OptionalLong.empty();
+        }
     }
 
     synchronized void setListedDown(boolean down) {
@@ -199,7 +205,7 @@ public final class Peer {
     }
 
     synchronized boolean isInUse() {
-        return openRequests > 0 || (everHeard && nanosSinceHeard() < PROBE_TIMEOUT.toNanos());
+        return openRequests > 0 || (delay.nanos > 0 && clock.nanoTime() - delay.atNanos < PROBE_TIMEOUT.toNanos());
     }
 
     synchronized boolean isLate() {
@@ -207,14 +213,14 @@ public final class Peer {
     }
 
     /** For anyone who is waiting for it, as often as they like. */
-    public void probeIfQuiet() {
-        if (isQuiet()) {
+    public void probeIfInDoubt() {
+        if (isInDoubt()) {
             probe();
         }
     }
 
-    private synchronized boolean isQuiet() {
-        return nanosSinceHeard() >= gapNanos();
+    private synchronized boolean isInDoubt() {
+        return lagging || probesOwed > 0 || nanosSinceHeard() >= gapNanos();
     }
 
     /** For a request that is overdue, whose connection may be stuck while others are not. */
@@ -238,7 +244,7 @@ public final class Peer {
         assert probing;
         probing = false;
         if (answered) {
-            heard();
+            replied(probedNanos);
             boolean prompt = heardNanos - probedNanos <= promptNanos();
             probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;
         } else {

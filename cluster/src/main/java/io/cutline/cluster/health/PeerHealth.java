@@ -84,7 +84,8 @@ public final class PeerHealth {
     private long ticks;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
-        this.transport = new ObservedTransport(transport, node -> peer(node).heard());
+        this.transport = new ObservedTransport(
+                transport, scheduler, (node, sentNanos) -> peer(node).replied(sentNanos));
         this.scheduler = scheduler;
         lostNanos = scheduler.nanoTime() - Peer.SETTLING.toNanos();
         transport.serve(Peer.PROBE, (_, empty) -> CompletableFuture.completedFuture(empty));

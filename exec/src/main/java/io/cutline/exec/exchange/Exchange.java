@@ -405,7 +405,7 @@ public final class Exchange<P> implements AutoCloseable {
         if (overdue) {
             attempt.peer.probe();
         } else {
-            attempt.peer.probeIfQuiet();
+            attempt.peer.probeIfInDoubt();
         }
         if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
             stage.assign(attempt.unhedged(), this::hedge);

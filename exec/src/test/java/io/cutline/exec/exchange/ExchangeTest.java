@@ -3,6 +3,7 @@ package io.cutline.exec.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.exec.task.ScanReply;
 import io.cutline.simulation.Seeds;
@@ -12,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -218,6 +221,22 @@ class ExchangeTest {
         scans.sim.network().delayMessages(0.6, Duration.ofMillis(25));
         scans.load(2000, BETWEEN_SCANS);
         assertWithinBudget(exact(scans, "late pings"));
+    }
+
+    @Test
+    void aScanGoesOnWhenItsGroupsAreDividedAndTheHalvesMoveApart() {
+        Seeds.run(20, seed -> {
+            SimulatedScans scans = new SimulatedScans(seed, seed % 2 == 0 ? Branching.FLAT : new Branching(1, 3));
+            scans.fickleness = 0.4;
+            scans.load(5, Duration.ofMillis(2));
+            scans.place(IntStream.range(0, SimulatedScans.SHARDS)
+                    .mapToObj(shard -> {
+                        List<String> members = SimulatedScans.members(shard / 2 + 3 * (shard % 2));
+                        return new GroupInfo(new UUID(2, shard), shard, 1, members, members);
+                    })
+                    .toList());
+            exact(scans, seed);
+        });
     }
 
     @Test

@@ -60,6 +60,18 @@ final class SimulatedScans {
     record Result(List<Long> rows, Optional<CutlineException> failure, Duration took, long endNanos, Traffic traffic) {}
 
     final Simulation sim;
+    final Catalog catalog = new Catalog() {
+        @Override
+        public ClusterState state() {
+            return known;
+        }
+
+        @Override
+        public CompletableFuture<ClusterState> sync() {
+            return CompletableFuture.completedFuture(known);
+        }
+    };
+
     final List<Result> results = new ArrayList<>();
     final Memory memory = Memory.ofNode(Long.MAX_VALUE);
     final Map<String, Integer> requestsByNode = new TreeMap<>();
@@ -77,7 +89,8 @@ final class SimulatedScans {
 
     Duration serviceTime = Duration.ofMillis(2);
     private final Map<String, Long> freeFromNanos = new HashMap<>();
-    private final IndexInfo index;
+    private IndexInfo index;
+    private ClusterState known;
     private final Branching branching;
     private final Map<String, ExchangeManager> dispatchers = new HashMap<>();
     private final Map<String, Memory> relayMemory = new HashMap<>();
@@ -104,11 +117,17 @@ final class SimulatedScans {
         sim = new Simulation(seed);
         this.branching = branching;
         relayPageBytes = seed % 2 == 0 ? 1 << 20 : 100;
+        place(groups);
+        workers.forEach(this::startWorker);
+        startExchanges(sim.start("coordinator"));
+    }
+
+    /** From now on workers hold these groups, and refuse the shards of any other. */
+    void place(List<GroupInfo> groups) {
         int shards = groups.stream().mapToInt(GroupInfo::shardCount).sum();
         index = new IndexInfo(
                 "orders", new UUID(0, 0), 0, true, new IndexSettings(shards, 2, 10), Mapping.EMPTY, groups);
-        workers.forEach(this::startWorker);
-        startExchanges(sim.start("coordinator"));
+        known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
     }
 
     static List<Long> allRows(int shards) {
@@ -122,23 +141,7 @@ final class SimulatedScans {
     }
 
     private ExchangeManager startExchanges(SimNode node) {
-        var known = new ClusterState(1, Map.of(), Map.of(index.name(), index));
-        var exchanges = new ExchangeManager(
-                new PeerHealth(node, node),
-                node,
-                new Catalog() {
-                    @Override
-                    public ClusterState state() {
-                        return known;
-                    }
-
-                    @Override
-                    public CompletableFuture<ClusterState> sync() {
-                        return CompletableFuture.completedFuture(state());
-                    }
-                },
-                branching,
-                (_, _) -> {});
+        var exchanges = new ExchangeManager(new PeerHealth(node, node), node, catalog, branching, (_, _) -> {});
         dispatchers.put(node.self(), exchanges);
         return exchanges;
     }
@@ -200,6 +203,11 @@ final class SimulatedScans {
         List<ShardCursor> remaining = new ArrayList<>();
         List<ScanReply.Refusal> refusals = new ArrayList<>();
         for (ShardCursor cursor : request.cursors()) {
+            if (!index.groupOf(cursor.shard()).readers().contains(node)) {
+                refusals.add(new ScanReply.Refusal(cursor.shard(), ScanReply.Reason.NO_TRUSTED_REPLICA));
+                remaining.add(cursor);
+                continue;
+            }
             if (refusing.containsKey(node) || fickleTwice()) {
                 refusals.add(
                         new ScanReply.Refusal(cursor.shard(), refusing.getOrDefault(node, ScanReply.Reason.BEHIND)));
