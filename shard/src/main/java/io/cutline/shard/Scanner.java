@@ -62,6 +62,21 @@ public interface Scanner {
         }
     }
 
+    /** Among which shards {@link #scanAll} shares its work. To scan those apart would repeat it. */
+    enum Sharing {
+        /** Each shard is read by itself. */
+        NONE,
+        /** Each key is looked up once for a replication group, or for several. */
+        GROUP,
+        /** Each key is looked up once among the rows of all the node's shards, whichever are read. */
+        NODE
+    }
+
+    /** A hint, which may be out of date by the time of the scan. There is at least one reader. */
+    default Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
+        return Sharing.NONE;
+    }
+
     /** About how many rows match, from a sample that costs far less than the scan. */
     long estimate(List<ShardReader> readers);
 }

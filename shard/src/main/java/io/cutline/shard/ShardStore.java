@@ -25,9 +25,6 @@ public interface ShardStore extends AutoCloseable {
      */
     Scanner scanner(UUID index, ScanSpec spec);
 
-    /** A scan by a list of keys is fastest if it is given whole groups, as long as one has no more documents than this. */
-    long mostDocumentsByKey();
-
     @Override
     void close();
 }

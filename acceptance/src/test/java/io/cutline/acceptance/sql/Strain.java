@@ -5,11 +5,11 @@ import java.util.Map;
 /** Settings that make small tables take the paths of large ones. No answer may depend on them. */
 enum Strain {
     NONE,
-    /** Nearly every table, aggregation and sort goes to disk. */
+    /** Nearly every table, aggregation and sort goes to disk. There are no projections. */
     SPILLING,
-    /** A build side of two rows is divided among nodes. */
+    /** A build side of two rows is divided among nodes. Every scan that could use a projection does. */
     DIVIDED,
-    /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. */
+    /** Both, with room enough that one query mixes tables in memory and on disk, and with scans that go through relays. Projections come and go. */
     MIXED,
     /** Every repeated query is answered from what its owner keeps, whatever that costs. */
     REUSED;
@@ -18,8 +18,8 @@ enum Strain {
         return switch (this) {
             case NONE -> Map.of();
             case REUSED -> Map.of("cutline.view_eager", "true");
-            case SPILLING -> Map.of("cutline.spill_above", "256");
-            case DIVIDED -> Map.of("cutline.task_rows", "1");
+            case SPILLING -> Map.of("cutline.spill_above", "256", "cutline.projections", "off");
+            case DIVIDED -> Map.of("cutline.task_rows", "1", "cutline.projections", "on");
             case MIXED ->
                 Map.of(
                         "cutline.spill_above",
@@ -29,7 +29,9 @@ enum Strain {
                         "cutline.tree_above",
                         "1",
                         "cutline.fan_out",
-                        "2");
+                        "2",
+                        "cutline.projections",
+                        "random");
         };
     }
 

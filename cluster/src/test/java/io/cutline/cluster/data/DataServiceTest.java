@@ -135,11 +135,6 @@ class DataServiceTest {
         }
 
         @Override
-        public long mostDocumentsByKey() {
-            return 0;
-        }
-
-        @Override
         public void close() {}
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.core.settings;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -14,6 +15,10 @@ sealed interface Kind {
 
     static Kind count(int least) {
         return new Count(least);
+    }
+
+    static Kind oneOf(String... words) {
+        return new Choice(List.of(words));
     }
 
     String name();
@@ -105,6 +110,27 @@ sealed interface Kind {
         @Override
         public String print(long value) {
             return Boolean.toString(value != 0);
+        }
+    }
+
+    /** Held as the word's position. */
+    record Choice(List<String> words) implements Kind {
+        @Override
+        public String name() {
+            return "word";
+        }
+
+        @Override
+        public long parse(String text, long heapBytes) {
+            if (!words.contains(text)) {
+                throw new IllegalArgumentException("one of " + String.join(", ", words));
+            }
+            return words.indexOf(text);
+        }
+
+        @Override
+        public String print(long value) {
+            return words.get((int) value);
         }
     }
 

@@ -39,6 +39,11 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
+    PROJECTIONS(
+            Kind.oneOf("auto", "on", "off", "random"),
+            "auto",
+            "For tests: `on` builds a projection for every scan that could use one, "
+                    + "`off` none, and `random` also drops them at random."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
     KEEP_RECENT_QUERIES(
             Kind.TIME, "24h", "How long a query and its constants may be kept to warm up on. 0s keeps none.");
@@ -83,6 +88,11 @@ public enum NodeSetting {
     public boolean isOn() {
         assert kind.equals(Kind.FLAG) : this;
         return value() != 0;
+    }
+
+    public String choice() {
+        assert kind instanceof Kind.Choice : this;
+        return kind.print(value());
     }
 
     public String type() {

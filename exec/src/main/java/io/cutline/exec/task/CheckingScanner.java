@@ -54,6 +54,11 @@ final class CheckingScanner implements Scanner {
         });
     }
 
+    @Override
+    public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
+        return shards.sharing(readers, first);
+    }
+
     /** Leaves the condition out, and so errs on the high side. */
     @Override
     public long estimate(List<ShardReader> readers) {

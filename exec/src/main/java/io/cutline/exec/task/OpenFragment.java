@@ -134,10 +134,6 @@ final class OpenFragment {
                         .isPresent();
     }
 
-    long mostDocumentsByKey() {
-        return store.mostDocumentsByKey();
-    }
-
     boolean hasManyKeys() {
         return batchCount() > 1 || !(fragment.scan().bloomPredicates().isEmpty() || readsBestFirst());
     }

@@ -10,6 +10,7 @@ import io.cutline.core.memory.Memory;
 import io.cutline.core.wire.Codec;
 import io.cutline.exec.operator.Context;
 import io.cutline.plan.physical.ShardCursor;
+import io.cutline.shard.Scanner;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class ScanTask {
     private final Deque<ShardBatch> waiting = new ArrayDeque<>();
     private final List<Batch> rows = new ArrayList<>();
     private final List<CompletableFuture<Void>> helpers = new ArrayList<>();
+    /** Null unless the slices are key batches of the same shards. */
+    private KeyBatchOrder batchOrder;
+
     private long workingSinceNanos;
     private long rowBytes;
     private long docsVisited;
@@ -78,7 +82,11 @@ final class ScanTask {
                 throw CutlineException.of(failure);
             }
             List<ShardCursor> remaining = new ArrayList<>(readers.unopened());
-            waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
+            if (batchOrder != null) {
+                batchOrder.rest().forEach(shard -> remaining.add(shard.cursor()));
+            } else {
+                waiting.forEach(slice -> slice.shards().forEach(shard -> remaining.add(shard.cursor())));
+            }
             var page = new ScanReply.Rows(rows);
             // An unordered page can far overshoot its size, and waits in less memory when it is encoded.
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
@@ -90,6 +98,15 @@ final class ScanTask {
     }
 
     private List<ShardBatch> slices(List<Readers.Position> shards) {
+        ShardBatch all = new ShardBatch(shards);
+        Scanner.Sharing sharing = request.ordered() ? Scanner.Sharing.NONE : all.sharing(fragment);
+        if (sharing == Scanner.Sharing.GROUP && fragment.batchCount() == 1) {
+            return ShardBatch.of(shards, 1, Long.MAX_VALUE);
+        }
+        if (sharing != Scanner.Sharing.NONE) {
+            batchOrder = new KeyBatchOrder(all);
+            return all.byKeyBatch(fragment.batchCount());
+        }
         if (heavy && fragment.goesRowByRow()) {
             // The shares of a join arrive together. In one order they would all wait for whichever builds a column
             // first.
@@ -99,9 +116,6 @@ final class ScanTask {
         }
         if (heavy || fragment.aggregatesMany()) {
             return ShardBatch.of(shards, cpu.cores());
-        }
-        if (!fragment.fragment().keys().isEmpty()) {
-            return ShardBatch.of(shards, 1, fragment.mostDocumentsByKey());
         }
         return fragment.readsBestFirst() && !shards.isEmpty()
                 ? List.of(new ShardBatch(shards))
@@ -115,7 +129,7 @@ final class ScanTask {
                         memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
                 checkpoint();
                 ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
-                add(outcome, context.memory().used());
+                add(slice, outcome, context.memory().used());
                 if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
                     callHelpers();
                 }
@@ -153,12 +167,19 @@ final class ScanTask {
         return waiting.poll();
     }
 
-    private synchronized void add(ShardBatch.Outcome outcome, long bytes) {
-        rows.addAll(outcome.rows());
+    private synchronized void add(ShardBatch slice, ShardBatch.Outcome outcome, long bytes) {
         rowBytes += bytes;
         docsVisited += outcome.docsVisited();
         overflowed |= outcome.overflowed();
-        waiting.addAll(ShardBatch.of(outcome.rest(), 1));
+        if (batchOrder == null) {
+            rows.addAll(outcome.rows());
+            waiting.addAll(ShardBatch.of(outcome.rest(), 1));
+            return;
+        }
+        batchOrder.add(slice.batch(), outcome).forEach(counted -> rows.addAll(counted.rows()));
+        if (outcome.rest().isEmpty()) {
+            waiting.clear();
+        }
     }
 
     private synchronized void fail(Throwable cause) {

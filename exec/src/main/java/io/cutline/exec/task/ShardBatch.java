@@ -22,8 +22,8 @@ record ShardBatch(List<Readers.Position> shards) {
     record Outcome(List<Batch> rows, List<Readers.Position> rest, long docsVisited, boolean overflowed) {}
 
     /**
-     * Few slices, since shards that are scanned together share their aggregation and their sort. A group stays whole, or is cut
-     * in halves and so on, so that the store sees the same sets of shards again and can keep projections of them.
+     * Few slices, since shards that are scanned together share their aggregation and their sort. A large group is cut in
+     * halves, and so on.
      */
     static List<ShardBatch> of(List<Readers.Position> positions, int leastSlices) {
         return of(positions, leastSlices, MOST_DOCUMENTS);
@@ -41,6 +41,26 @@ record ShardBatch(List<Readers.Position> shards) {
             }
         }
         return slices;
+    }
+
+    /** All these shards once for each key batch, from their own up to {@code batchCount}. */
+    List<ShardBatch> byKeyBatch(int batchCount) {
+        List<ShardBatch> slices = new ArrayList<>(List.of(this));
+        while (slices.getLast().batch() + 1 < batchCount) {
+            slices.add(new ShardBatch(slices.getLast().shards().stream()
+                    .map(shard -> shard.at(shard.cursor().nextBatch()))
+                    .toList()));
+        }
+        return slices;
+    }
+
+    /** Among which of these shards an unordered scan would share its work. */
+    Scanner.Sharing sharing(OpenFragment fragment) {
+        boolean alike = !shards.isEmpty()
+                && shards.stream().allMatch(shard -> shard.cursor().batch() == batch());
+        return alike && fragment.fragment().goal() != Fragment.Goal.SAMPLE && !fragment.streams()
+                ? fragment.scanner(batch()).sharing(readers(), fragment.firstSortKey())
+                : Scanner.Sharing.NONE;
     }
 
     private static boolean belongTogether(Readers.Position one, Readers.Position other) {
@@ -73,7 +93,7 @@ record ShardBatch(List<Readers.Position> shards) {
         return shards.stream().mapToLong(Readers.Position::documents).sum();
     }
 
-    private int batch() {
+    int batch() {
         return shards.getFirst().cursor().batch();
     }
 

@@ -9,6 +9,7 @@ import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Branching;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ProjectionMode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -97,6 +98,27 @@ public class RandomPlansTest {
                     cluster.load(size.getKey(), random.rows(size.getValue() / 4));
                 }
             }
+        }
+    }
+
+    /** With a small cap the key batches are scanned side by side, and with small pages some of them overflow. */
+    @ParameterizedTest(name = "projections {0}, cap {1}, pages of {2} bytes")
+    @CsvSource({"ON, 65000, 8000000", "ON, 3, 8000000", "ON, 3, 3000", "RANDOM, 8, 6000", "OFF, 8, 6000"})
+    void plansGiveTheSameRowsWhetherProjectionsAreForcedOrDropped(ProjectionMode mode, int cap, long pageBytes)
+            throws IOException {
+        RandomPlans random = new RandomPlans(new SplittableRandom(SEED + cap), List.copyOf(SIZES.keySet()));
+        try (TestCluster cluster = new TestCluster(folder, TestCluster.settings(pageBytes), mode)) {
+            Reference reference = load(cluster, random, cap, 2);
+            Cut cut = cluster.cut();
+            for (int i = 0; i < PLANS; i++) {
+                if (i == PLANS / 2) {
+                    cluster.load("big", random.rows(SIZES.get("big") / 4));
+                }
+                Engine engine = cluster.engine(random.any(TestCluster.NODES));
+                check(engine, cluster.query(random.whole(1 + i % 4), cut), reference, "-Dseed=" + SEED + ", plan " + i);
+            }
+            assertThat(cluster.projectedScans() > PLANS / 8).isEqualTo(mode != ProjectionMode.OFF);
+            cluster.awaitIdle();
         }
     }
 

@@ -13,12 +13,15 @@ import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.plan.logical.Plan;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.Write;
@@ -62,6 +65,10 @@ public class TestCluster implements AutoCloseable {
     private long logIndex;
 
     public TestCluster(Path folder, EngineSettings settings) {
+        this(folder, settings, ProjectionMode.inForce());
+    }
+
+    public TestCluster(Path folder, EngineSettings settings, ProjectionMode projections) {
         this.folder = folder;
         Catalog catalog = new Catalog() {
             @Override
@@ -75,7 +82,8 @@ public class TestCluster implements AutoCloseable {
             }
         };
         for (String name : NODES) {
-            LuceneShardStore store = new LuceneShardStore(System::nanoTime);
+            LuceneShardStore store =
+                    new LuceneShardStore(projections, MemoryPool.of(NodeSettings.inForce()), System::nanoTime);
             LocalShards local = (index, _, shard) -> Optional.ofNullable(shards.get(new Place(name, index, shard)));
             MeterRegistry meters = new SimpleMeterRegistry();
             var host = new QueryEngine.Host(

@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
@@ -34,6 +35,19 @@ public final class CachedColumn {
             cache.trim();
         }
         return known;
+    }
+
+    /** As {@link #codes}, from a given dictionary, for a copy that is kept elsewhere. It is no use of the cache, and adds nothing to it. */
+    public Codes borrow(int rows, Dictionary dictionary) throws IOException {
+        Codes known = codes;
+        if (known != null && known.size() >= rows && Objects.equals(known.dictionary(), dictionary)) {
+            return known;
+        }
+        if (dictionary != null && dictionary.equals(declined)) {
+            return null;
+        }
+        Codes.Builder builder = new Codes.Builder(source.rows(), dictionary);
+        return source.load(field.column(), source.rows(), builder) ? builder.build() : null;
     }
 
     /** Postings for at least the first {@code rows} rows, or null if this text has no codes. */

@@ -57,6 +57,11 @@ public final class CodeSet {
         return codes[place];
     }
 
+    /** Each code once, in an array that must not be changed. */
+    public long[] codes() {
+        return codes;
+    }
+
     /** False only if no code lies between the two, inclusive. */
     public boolean mayOverlap(long low, long high) {
         return codes.length > 0 && low <= max && min <= high;

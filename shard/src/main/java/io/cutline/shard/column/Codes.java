@@ -10,7 +10,7 @@ import java.util.function.IntToLongFunction;
  *
  * <p>Codes that all lie near the first take four bytes each. A NULL row holds an arbitrary code.
  */
-public final class Codes {
+public final class Codes implements CodeReader {
     /** Each block of this many rows knows its lowest and highest code. */
     public static final int BLOCK_ROWS = 64;
 
@@ -81,14 +81,23 @@ public final class Codes {
         return wide != null ? wide[row] : getOffHeap(row);
     }
 
+    @Override
+    public void read(int[] rows, int count, long[] into, int offset) {
+        for (int i = 0; i < count; i++) {
+            into[offset + i] = get(rows[i]);
+        }
+    }
+
     private long getOffHeap(int row) {
         return narrowOffHeap != null ? base + narrowOffHeap.get(row) : wideOffHeap.get(row);
     }
 
+    @Override
     public boolean isNull(int row) {
         return nullsByBlock != null && (nullsByBlock[row >>> 6] >>> row & 1) != 0;
     }
 
+    @Override
     public boolean hasNulls() {
         return nullsByBlock != null;
     }
@@ -98,6 +107,7 @@ public final class Codes {
     }
 
     /** With no value at all, the lowest code is above the highest. The same goes for a block. */
+    @Override
     public long min() {
         return min;
     }
@@ -106,6 +116,7 @@ public final class Codes {
         return mins[block];
     }
 
+    @Override
     public long max() {
         return max;
     }
@@ -114,7 +125,7 @@ public final class Codes {
         return maxes[block];
     }
 
-    /** What the codes of a keyword stand for. Null for other types. */
+    @Override
     public Dictionary dictionary() {
         return dictionary;
     }

@@ -76,11 +76,6 @@ public final class ColumnCache {
                 .toList();
     }
 
-    /** The most that it may ever take of the heap. */
-    public long budgetBytes() {
-        return budgetBytes;
-    }
-
     public long offHeapBytes() {
         return offHeapCache.bytes();
     }
@@ -90,11 +85,7 @@ public final class ColumnCache {
         return columnBytes.get() + projectionBytes.get() + dictionaryBudgetBytes - dictionaryRoomBytes.get();
     }
 
-    /** Projections take only what is free, and at most two thirds of the budget. Columns then go to the off-heap cache in their favour. */
-    public long roomForProjections() {
-        return Math.min(heap.allowanceBytes() - bytes(), budgetBytes / 3 * 2 - projectionBytes.get());
-    }
-
+    /** For what they keep on the heap. Columns leave it in their favour. */
     public void chargeProjections(long moreBytes) {
         projectionBytes.addAndGet(moreBytes);
         heap.record(moreBytes);
@@ -122,7 +113,7 @@ public final class ColumnCache {
         }
     }
 
-    /** Makes room ahead of need, so that no scan has to, and a projection can be built. For the background. */
+    /** Makes room ahead of need, so that no scan has to. For the background. */
     public void tidy() {
         long allowance = heap.allowanceBytes();
         trimFrom(allowance - allowance / 6, allowance);
@@ -190,7 +181,9 @@ public final class ColumnCache {
                 columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
         fields.forEach((name, field) -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());
-            long rows = cached.stream().mapToLong(CachedColumn::cachedRows).sum();
+            long rows = Math.max(
+                    cached.stream().mapToLong(CachedColumn::cachedRows).sum(),
+                    field.rowsProjectedSince(tick() - TICKS_BETWEEN_SWEEPS));
             Dictionary dictionary = field.dictionary();
             if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
                 fields.remove(name);

@@ -79,6 +79,21 @@ public final class Postings {
         return chains(found, count);
     }
 
+    /** Looks up each of some distinct codes. */
+    public Chains findEach(long[] codes) {
+        // The first slots are fetched in a loop of their own, so that their cache misses overlap. Many are free.
+        int[] found = new int[codes.length];
+        for (int i = 0; i < codes.length; i++) {
+            found[i] = table.get(Hashing.slot(codes[i], table.length()));
+        }
+        int count = 0;
+        for (int i = 0; i < codes.length; i++) {
+            found[count] = found[i] == 0 ? -1 : placeOf(codes[i]);
+            count += found[count] < 0 ? 0 : 1;
+        }
+        return chains(found, count);
+    }
+
     /** Tests each distinct code. */
     public Chains findPassing(LongPredicate wanted) {
         int[] found = new int[keys.size()];

@@ -9,6 +9,8 @@ public final class SharedField {
     private volatile Dictionary dictionary;
     private volatile long askedAtTick;
     private volatile boolean wantsPostings;
+    private volatile long projectedAtTick;
+    private volatile long projectedRows;
 
     SharedField(Column column, int slot, Dictionary dictionary) {
         this.slot = slot;
@@ -45,6 +47,17 @@ public final class SharedField {
         Dictionary old = dictionary;
         dictionary = fresh;
         old.retire();
+    }
+
+    /** Says that a projection holds, or is being given, the codes of this many rows. */
+    public void projectedAt(long tick, long rows) {
+        projectedRows = rows;
+        projectedAtTick = tick;
+    }
+
+    /** 0 if no projection has held it since that tick. */
+    long rowsProjectedSince(long tick) {
+        return projectedAtTick >= tick ? projectedRows : 0;
     }
 
     long askedAtTick() {

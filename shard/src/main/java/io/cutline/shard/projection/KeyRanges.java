@@ -1,102 +1,131 @@
 package io.cutline.shard.projection;
 
-import io.cutline.shard.column.CodeSet;
-import java.util.Arrays;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import io.cutline.shard.projection.NativeMemory.NoRoomException;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
-/** Where the rows of each key lie, once rows are sorted by key and then by partition. */
-final class KeyRanges implements Run.Keys {
-    /** Codes are their own places if that takes no more places than this, or than there are rows. */
-    private static final int SMALL_RANGE = 1 << 17;
+/**
+ * Where the rows of each key lie, once they are sorted by key and then by partition.
+ *
+ * <p>A partition is a replication group, so that a scan of some groups visits no row of the others. That takes an entry for each
+ * key in each group. Where keys have too few rows to repay it there is one partition, and a scan searches each key's rows for its own.
+ *
+ * <p>It is filled by a counting sort: {@link #count} each row, {@link #endCounting}, and then {@link #position} each row.
+ */
+final class KeyRanges {
+    /** Partitions are kept if they take no more entries than this, or than there are rows. */
+    private static final int FEW_ENTRIES = 1 << 19;
 
-    private final long min;
-    private final long max;
-    /** The distinct codes in order. Null if a code's place is its distance from the lowest. */
-    private final long[] scattered;
+    /** So few that the bounds that were fetched are still in the CPU's cache when they are used. */
+    private static final int KEYS_AT_ONCE = 512;
 
+    /** Tells the rows of a scan's shards from the other rows of its partitions. */
+    interface Wanted {
+        /** The first wanted row of one key from {@code row} on, or {@code end}. */
+        int next(int row, int end);
+    }
+
+    private final KeyPlaces places;
     private final int partitions;
-    private final int[] starts;
+    /** Where each partition of each place starts, and then where the last ends. */
+    private final MemorySegment starts;
 
-    /** Sorts rows with these codes, which come partition by partition, and writes where each goes. Rows with one code keep their order. */
-    KeyRanges(long[] codes, int[] partitionEnds, int[] positions) {
-        partitions = partitionEnds.length;
-        min = Arrays.stream(codes).min().orElse(0);
-        max = Arrays.stream(codes).max().orElse(0);
-        boolean close = Long.compareUnsigned(max - min, Math.max(SMALL_RANGE, codes.length)) < 0;
-        scattered = close ? null : distinct(codes);
-        starts = new int[(close ? (int) (max - min) + 1 : scattered.length) * partitions + 1];
-        for (int partition = 0, row = 0; partition < partitions; partition++) {
-            for (; row < partitionEnds[partition]; row++) {
-                positions[row] = placeOf(codes[row]) * partitions + partition;
-                starts[positions[row] + 1]++;
-            }
-        }
-        for (int place = 1; place < starts.length; place++) {
-            starts[place] += starts[place - 1];
-        }
-        int[] free = starts.clone();
-        for (int row = 0; row < codes.length; row++) {
-            positions[row] = free[positions[row]]++;
+    KeyRanges(KeyPlaces places, int groups, int rows, NativeMemory memory) throws NoRoomException {
+        this.places = places;
+        partitions = places.count() * groups <= Math.max(FEW_ENTRIES, rows) ? groups : 1;
+        starts = memory.allocate(Integer.BYTES * (places.count() * partitions + 1));
+    }
+
+    int partitionOf(int group) {
+        return partitions == 1 ? 0 : group;
+    }
+
+    int partitions() {
+        return partitions;
+    }
+
+    void count(long code, int group) {
+        position(code, group);
+    }
+
+    /** Each entry's successor becomes its first free position, and so will end as the next entry's start. */
+    void endCounting() {
+        int rows = 0;
+        for (long entry = 1; entry <= places.count() * partitions; entry++) {
+            int count = start(entry);
+            starts.setAtIndex(JAVA_INT, entry, rows);
+            rows += count;
         }
     }
 
-    private static long[] distinct(long[] codes) {
-        long[] sorted = codes.clone();
-        Arrays.sort(sorted);
-        int count = 1;
-        for (long code : sorted) {
-            if (code != sorted[count - 1]) {
-                sorted[count++] = code;
-            }
-        }
-        return Arrays.copyOf(sorted, count);
+    int position(long code, int group) {
+        long next = places.placeOf(code) * partitions + partitionOf(group) + 1;
+        int position = start(next);
+        starts.setAtIndex(JAVA_INT, next, position + 1);
+        return position;
     }
 
-    @Override
-    public boolean find(CodeSet wanted, BitSet read, int[] rows, IntPredicate take) {
+    /** Gives every row its key. */
+    void writeKeys(PackedRows.Field into) {
+        for (long place = 0; place < places.count(); place++) {
+            for (int row = start(place * partitions), end = start((place + 1) * partitions); row < end; row++) {
+                into.set(row, places.codeAt(place));
+            }
+        }
+    }
+
+    /** As {@link RunReader#find}, in some partitions. With a null {@code wanted}, all their rows are. */
+    boolean find(long[] keys, BitSet read, Wanted wanted, int[] rows, IntPredicate take) {
         for (int from = read.nextSetBit(0); from >= 0; from = read.nextSetBit(read.nextClearBit(from))) {
-            if (!find(wanted, from, read.nextClearBit(from), rows, take)) {
+            if (!find(keys, from, read.nextClearBit(from), wanted, rows, take)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean find(CodeSet wanted, int fromPartition, int toPartition, int[] rows, IntPredicate take) {
-        // The look-ups have a loop of their own, so that their cache misses overlap.
-        int[] bounds = new int[2 * wanted.size()];
-        for (int i = 0; i < wanted.size(); i++) {
-            int place = placeOf(wanted.get(i));
-            if (place >= 0) {
-                bounds[2 * i] = starts[place * partitions + fromPartition];
-                bounds[2 * i + 1] = starts[place * partitions + toPartition];
-            }
-        }
+    private boolean find(
+            long[] keys, int fromPartition, int toPartition, Wanted wanted, int[] rows, IntPredicate take) {
+        int[] bounds = new int[2 * Math.min(keys.length, KEYS_AT_ONCE)];
         int count = 0;
-        for (int i = 0; i < bounds.length; i += 2) {
-            for (int row = bounds[i], end = bounds[i + 1]; row < end; row++) {
-                rows[count++] = row;
-                if (count == rows.length) {
-                    if (!take.test(count)) {
-                        return false;
+        for (int first = 0; first < keys.length; first += KEYS_AT_ONCE) {
+            int found = fetchBounds(keys, first, fromPartition, toPartition, bounds);
+            for (int i = 0; i < found; i += 2) {
+                for (int row = bounds[i], end = bounds[i + 1]; row < end; row++) {
+                    row = wanted == null ? row : wanted.next(row, end);
+                    if (row == end) {
+                        break;
                     }
-                    count = 0;
+                    rows[count++] = row;
+                    if (count == rows.length) {
+                        if (!take.test(count)) {
+                            return false;
+                        }
+                        count = 0;
+                    }
                 }
             }
         }
         return count == 0 || take.test(count);
     }
 
-    /** Negative if the code has no place. */
-    private int placeOf(long code) {
-        if (code < min || code > max) {
-            return -1;
+    /** The look-ups have a loop of their own, so that their cache misses overlap. */
+    private int fetchBounds(long[] keys, int first, int fromPartition, int toPartition, int[] bounds) {
+        int found = 0;
+        for (int i = first; i < Math.min(keys.length, first + KEYS_AT_ONCE); i++) {
+            long place = places.placeOf(keys[i]);
+            if (place >= 0) {
+                bounds[found++] = start(place * partitions + fromPartition);
+                bounds[found++] = start(place * partitions + toPartition);
+            }
         }
-        return scattered == null ? (int) (code - min) : Arrays.binarySearch(scattered, code);
+        return found;
     }
 
-    long bytes() {
-        return 4L * starts.length + (scattered == null ? 0 : 8L * scattered.length);
+    private int start(long entry) {
+        return starts.getAtIndex(JAVA_INT, entry);
     }
 }

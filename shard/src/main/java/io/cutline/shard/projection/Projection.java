@@ -1,10 +1,12 @@
 package io.cutline.shard.projection;
 
+import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
-import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,70 +14,81 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Some columns of some shards, sorted by key at one moment and kept current from then on. Thread-safe. */
+/** Some columns of a node's shards of an index, sorted by key at one moment and kept current from then on. Thread-safe. */
 final class Projection {
-    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}. */
-    static final int TRACKING_BYTES_PER_ROW = 12;
-
     /** It is worn once it has followed one write for this many sorted rows. */
     private static final int ROWS_PER_WRITE = 8;
 
     private static final int FEW_WRITES = 256;
 
-    /** What the shards had been written through when {@code added} was taken. */
-    private record Followed(long[] seqNos, Run added, long writes, long bytes) {}
+    /** Writes are kept on the heap, so beyond this many a large projection allows only one for {@link #ROWS_PER_FURTHER_WRITE}. */
+    private static final int MANY_WRITES = 2_000_000;
 
-    private record Past(long[] seqNos, LiveRows sorted, LiveRows added) {}
+    private static final int ROWS_PER_FURTHER_WRITE = 128;
+    private static final int HEAP_BYTES_PER_ENDED_ROW = 24;
+    private static final int ROWS_PER_HEAP_BYTE = 2;
+
+    /** What the shards had been written through when {@code added} was taken. */
+    private record Followed(long[] seqNos, AddedRun added, long writes, long heapBytes) {}
+
+    /** What is so for every reader at or past some numbers. */
+    private record Past(long[] seqNos, int epoch, LiveRows added) {}
 
     private final Set<SharedField> fields;
-    private final Run sorted;
-    private final long sortedBytes;
+    private final NativeMemory memory;
+    private final SortedRun sorted;
     private final Past asSorted;
-    private final int[] shards;
-    private final List<RowsBySeqNo> rowsByMember;
     private final Change[] applied;
     private final Additions additions;
+    /** Its keeper, until it is dropped, and each scan. The last of them frees the memory. */
+    private final AtomicInteger users = new AtomicInteger(1);
     /** Null once it could not follow a write. */
     private volatile Followed followed;
     /** A second or two ago, which nearly every cut has passed. */
     private volatile Past recent;
 
     private Past newest;
+    /** It stops at its highest value, which is never settled. */
+    private char epoch = 1;
 
-    private Projection(
-            List<LiveShard> members, Change[] at, SharedField key, Set<SharedField> fields, Run sorted, Sorter sorter) {
+    private Projection(Change[] at, SharedField key, Set<SharedField> fields, SortedRun sorted, NativeMemory memory) {
         this.fields = fields;
         this.sorted = sorted;
+        this.memory = memory;
         applied = at;
-        asSorted = new Past(appliedSeqNos(), new LiveRows(sorted.origins().size()), new LiveRows(0));
+        asSorted = new Past(appliedSeqNos(), 0, new LiveRows(0));
         recent = asSorted;
         newest = asSorted;
-        shards = members.stream().mapToInt(member -> member.settings().shard()).toArray();
-        sortedBytes = sorter.bytes();
-        rowsByMember = sorter.rowsByMember();
         additions = new Additions(sorted, key);
         publish(0);
     }
 
-    /** Empty if a shard cannot be read, if the key has no codes, or if there is no room. The key is among the fields. */
-    static Optional<Projection> build(ProjectionScope scope, SharedField key, Set<SharedField> fields, long roomBytes)
-            throws IOException {
-        List<LiveShard> members = scope.shards();
+    /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
+    static Optional<Projection> build(Members members, SharedField key, Set<SharedField> fields, ChildPool pool)
+            throws IOException, NoRoomException {
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
+        NativeMemory memory = new NativeMemory(pool);
+        Optional<Projection> built = Optional.empty();
         try {
             for (int member = 0; member < at.length; member++) {
                 at[member] = members.get(member).lastChange();
                 if (!(members.get(member).openReader(at[member].seqNo()) instanceof Shard.Opened.Ready(var reader))) {
-                    return Optional.empty();
+                    return built;
                 }
                 readers.add((PartsReader) reader);
             }
-            Sorter sorter = new Sorter(scope, readers, key, roomBytes);
-            return sorter.sort(fields).map(run -> new Projection(members, at, key, fields, run, sorter));
+            built = new Sorter(members, readers, pool, memory)
+                    .sort(key, fields)
+                    .map(run -> new Projection(at, key, fields, run, memory));
+            return built;
         } finally {
             readers.forEach(PartsReader::close);
+            if (built.isEmpty()) {
+                memory.close();
+            }
         }
     }
 
@@ -83,25 +96,50 @@ final class Projection {
         return fields.containsAll(needed);
     }
 
-    /** Its runs as some readers see them. Empty if one of them is older than it is. */
-    List<RunReader> read(Selection selection) {
+    Members members() {
+        return sorted.members();
+    }
+
+    /** Whether a scan of some of its groups visits only their rows. */
+    boolean separatesGroups() {
+        return sorted.ranges().partitions() == members().groups();
+    }
+
+    /** Empty if it has none of the readers' shards, if one of those readers is older than it is, or if it has been dropped. */
+    Optional<ProjectedRows> read(List<ShardReader> readers) {
+        Selection selection = Selection.of(readers, members());
         long[] seqNos = selection.seqNos();
-        if (!reaches(seqNos, asSorted.seqNos())) {
-            return List.of();
+        if (selection.read() == 0 || !reaches(seqNos, asSorted.seqNos())) {
+            return Optional.empty();
         }
         Followed known = followed;
         if (known != null && !reaches(known.seqNos(), seqNos)) {
             follow();
             known = followed;
         }
-        if (known == null) {
-            return List.of();
+        if (known == null || users.getAndUpdate(count -> count == 0 ? 0 : count + 1) == 0) {
+            return Optional.empty();
         }
         Past lately = recent;
         Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
-        // Added rows are not kept by partition, so only its origin tells that one is of a partition that is not read.
-        LiveRows added = selection.hasEveryPartition() ? past.added() : asSorted.added();
-        return List.of(new RunReader(known.added(), added, selection), new RunReader(sorted, past.sorted(), selection));
+        // Only its origin tells that an added row is of a shard that is not read.
+        LiveRows added = selection.readsEveryMember() ? past.added() : asSorted.added();
+        List<RunReader> runs = List.of(known.added().read(selection, added), sorted.read(selection, past.epoch()));
+        return Optional.of(new ProjectedRows(runs, selection.others(), this::release));
+    }
+
+    /** Its keeper calls this once, to drop it. */
+    void release() {
+        int left = users.decrementAndGet();
+        assert left >= 0;
+        if (left == 0) {
+            free();
+        }
+    }
+
+    private synchronized void free() {
+        stopFollowing();
+        memory.close();
     }
 
     private static boolean reaches(long[] seqNos, long[] least) {
@@ -118,10 +156,10 @@ final class Projection {
         follow();
         if (followed != null && !Arrays.equals(newest.seqNos(), followed.seqNos())) {
             recent = newest;
-            newest = new Past(
-                    followed.seqNos(),
-                    new LiveRows(sorted.origins().size(), sorted.endVersions().copyOfBits()),
-                    new LiveRows(additions.size(), additions.endVersions().copyOfBits()));
+            if (epoch < Character.MAX_VALUE) {
+                epoch++;
+            }
+            newest = new Past(followed.seqNos(), epoch - 1, additions.liveRows());
         }
     }
 
@@ -135,12 +173,17 @@ final class Projection {
         try {
             whole = applyAll(before.writes());
         } finally {
-            // Half a write cannot be undone. The changes are let go of too, or they would pile up.
+            // Half a write cannot be undone.
             if (!whole) {
-                followed = null;
-                Arrays.fill(applied, null);
+                stopFollowing();
             }
         }
+    }
+
+    /** The changes are let go of too, or they would pile up. */
+    private void stopFollowing() {
+        followed = null;
+        Arrays.fill(applied, null);
     }
 
     private boolean applyAll(long writesBefore) {
@@ -160,27 +203,21 @@ final class Projection {
         return true;
     }
 
-    /** Added rows are numbered after the sorted ones. */
     private boolean apply(int member, Change change) {
-        int sortedRows = sorted.origins().size();
-        RowsBySeqNo rows = rowsByMember.get(member);
-        int ended = change.superseded() == Change.NO_ROW ? -1 : rows.find(change.superseded());
-        if (ended >= sortedRows) {
-            additions.endVersions().mark(ended - sortedRows, change.seqNo());
-        } else if (ended >= 0) {
-            sorted.endVersions().mark(ended, change.seqNo());
+        assert Thread.holdsLock(this);
+        if (change.superseded() > asSorted.seqNos()[member]) {
+            additions.end(member, change.superseded(), change.seqNo());
+        } else if (change.superseded() != Change.NO_ROW) {
+            sorted.end(member, change.superseded(), change.seqNo(), epoch);
         }
-        if (!change.addsRow()) {
-            return true;
-        }
-        rows.add(change.seqNo(), sortedRows + additions.size());
-        return additions.add(
-                change, shards[member], Origins.among(shards.length).pack(member, change.seqNo()));
+        return !change.addsRow() || additions.add(member, change);
     }
 
     private void publish(long writes) {
-        Run added = additions.snapshot();
-        followed = new Followed(appliedSeqNos(), added, writes, sortedBytes + additions.bytes());
+        AddedRun added = additions.snapshot();
+        long endsBytes = sorted.size() / ROWS_PER_HEAP_BYTE
+                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.endVersions().count();
+        followed = new Followed(appliedSeqNos(), added, writes, endsBytes + additions.bytes());
     }
 
     private long[] appliedSeqNos() {
@@ -190,12 +227,18 @@ final class Projection {
     /** Rises with each write, and reaches 1 when it is time to sort afresh. */
     double wear() {
         Followed known = followed;
-        double writesAllowed = FEW_WRITES + (double) sorted.origins().size() / ROWS_PER_WRITE;
+        int rows = sorted.size();
+        double writesAllowed =
+                FEW_WRITES + Math.min(rows / ROWS_PER_WRITE, MANY_WRITES + rows / ROWS_PER_FURTHER_WRITE);
         return known == null ? Double.POSITIVE_INFINITY : known.writes() / writesAllowed;
     }
 
-    long bytes() {
+    long heapBytes() {
         Followed known = followed;
-        return known == null ? sortedBytes : known.bytes();
+        return known == null ? 0 : known.heapBytes();
+    }
+
+    long offHeapBytes() {
+        return memory.bytes();
     }
 }

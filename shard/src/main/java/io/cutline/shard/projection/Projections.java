@@ -1,9 +1,14 @@
 package io.cutline.shard.projection;
 
+import io.cutline.core.memory.ChildPool;
+import io.cutline.shard.ProjectionMode;
+import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.LiveShard;
+import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,8 +28,11 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's projections. Scans say which they would use, and the background builds those that are asked for often. Thread-safe. */
-public final class Projections {
+/**
+ * A node's projections, one for each field that scans look up by. Scans say which they would use, and the background builds those
+ * that are asked for often. Thread-safe.
+ */
+public final class Projections implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Projections.class);
 
     /** A projection is built, or built again, only once enough scans have asked for it to repay that: a few, and more by its size. */
@@ -30,73 +40,111 @@ public final class Projections {
 
     private static final int ROWS_PER_SCAN = 32_768;
 
-    /** One projection, and the passing memory of its build, may take only so much of the budget, and so much time. */
-    private static final int BUDGET_BYTES_PER_ROW = 300;
+    /** Beyond this many, each scan without a projection costs more with the size too. */
+    private static final int MOST_SCANS = 128;
 
-    private static final int ROWS_ON_ANY_BUDGET = 3_400_000;
-    private static final int MOST_ROWS = 16_000_000;
-    private static final int MOST_WARM_SET = 1024;
-    private static final int BYTES_PER_VALUE = 5;
+    /** A guess at what a first build needs for each row, apart from its values. */
+    private static final int BYTES_PER_ROW = 12;
+
+    private static final int BYTES_PER_VALUE = 3;
+    private static final int MOST_KEYS = 1024;
     private static final int TICKS_UNTIL_IDLE = 600;
     private static final int TICKS_AFTER_FAILURE = 30;
     /** Cuts lag, and stand still while a node fails. So a replaced projection serves on while it is used, for this long at most. */
     private static final int TICKS_OF_OVERLAP = 15;
 
-    /** As many as a worker scans together, with room to grow. */
-    private static final int MOST_BUNDLED_ROWS = 2_800_000;
+    /** In {@link ProjectionMode#RANDOM}. */
+    private static final int SCANS_PER_DROP = 16;
 
     /** Well under the age of a cut, so that a busy projection stays ahead of the cuts and no scan waits while it follows. */
     private static final long FOLLOW_EVERY_NANOS = Duration.ofMillis(100).toNanos();
 
-    private record Subject(ProjectionScope scope, SharedField key) {}
-
+    private final ProjectionMode mode;
     private final ColumnCache cache;
+    private final ChildPool pool;
+    private final Collection<? extends LiveShard> shards;
     private final Executor helper;
+    private final Executor builder;
     private final LongSupplier nanoTime;
-    private final ProjectionScopes scopes = new ProjectionScopes(MOST_BUNDLED_ROWS);
-    private final Map<Subject, WarmColumn> warmSet = new ConcurrentHashMap<>();
+    private final Map<SharedField, Demand> byKey = new ConcurrentHashMap<>();
+    /** One build at a time, so that they take one core and need spare memory for only one. */
+    private final AtomicBoolean building = new AtomicBoolean();
+
     private final LongAdder scansServed = new LongAdder();
+    private volatile boolean closed;
 
-    /** @param helper runs short tasks, which need not wait for a build */
-    public Projections(ColumnCache cache, Executor helper, LongSupplier nanoTime) {
-        this.helper = helper;
-        this.nanoTime = nanoTime;
+    /**
+     * @param pool for native memory
+     * @param shards a live view of the node's
+     * @param helper runs short tasks, which need not wait for a build
+     */
+    public Projections(
+            ProjectionMode mode,
+            ColumnCache cache,
+            ChildPool pool,
+            Collection<? extends LiveShard> shards,
+            Executor helper,
+            Executor builder,
+            LongSupplier nanoTime) {
+        this.mode = mode;
         this.cache = cache;
+        this.pool = pool;
+        this.shards = shards;
+        this.helper = helper;
+        this.builder = builder;
+        this.nanoTime = nanoTime;
     }
 
-    /** Divides readers, which come group by group, into sets that one projection each could serve. */
-    public List<Selection> select(List<ShardReader> readers) {
-        return scopes.select(readers);
+    public ProjectionMode mode() {
+        return mode;
     }
 
-    /** The runs of a projection with these fields, as the selected readers see them. Empty if there is none yet. */
-    public List<RunReader> read(Selection selection, SharedField key, Set<SharedField> fields) {
-        Subject subject = new Subject(selection.scope(), key);
-        WarmColumn warmColumn = warmSet.get(subject);
-        if (warmColumn == null && warmSet.size() < MOST_WARM_SET) {
-            warmColumn = warmSet.computeIfAbsent(subject, WarmColumn::new);
+    /** What a projection with these fields has for the readers, which are any of the node's shards of one index. It may be nothing. */
+    public ProjectedRows read(List<ShardReader> readers, SharedField key, Set<SharedField> fields) {
+        Demand demand = byKey.get(key);
+        if (demand == null && mode != ProjectionMode.OFF && byKey.size() < MOST_KEYS) {
+            UUID index = ((PartsReader) readers.getFirst()).source().settings().index();
+            demand = byKey.computeIfAbsent(key, _ -> new Demand(index, key));
         }
-        return warmColumn == null ? List.of() : warmColumn.read(selection, fields);
+        Optional<ProjectedRows> found = demand == null ? Optional.empty() : demand.read(readers, fields);
+        return found.orElseGet(() -> ProjectedRows.none(readers));
     }
 
-    /** Of one projection. */
-    public long mostRows() {
-        return Math.clamp(cache.budgetBytes() / BUDGET_BYTES_PER_ROW, ROWS_ON_ANY_BUDGET, MOST_ROWS);
+    /** How {@link #read} would most likely share its work among shards now. */
+    public Scanner.Sharing sharing(SharedField key, Set<SharedField> fields) {
+        Demand demand = byKey.get(key);
+        for (Projection projection : demand == null ? List.<Projection>of() : demand.projections) {
+            if (projection.has(fields)) {
+                return projection.separatesGroups() ? Scanner.Sharing.GROUP : Scanner.Sharing.NODE;
+            }
+        }
+        return Scanner.Sharing.NONE;
+    }
+
+    public long offHeapBytes() {
+        return pool.usedBytes();
     }
 
     public long scansServed() {
         return scansServed.sum();
     }
 
-    /** Follows, builds and drops. About once a second, on one thread at a time. */
-    public void maintain(Collection<? extends LiveShard> open) {
-        scopes.update(open);
-        warmSet.values().removeIf(warmColumn -> !warmColumn.maintain());
+    /** Follows, drops, and starts builds. About once a second, on one thread at a time. */
+    public void maintain() {
+        byKey.values().removeIf(demand -> !demand.maintain());
     }
 
-    /** What scans have asked of one subject, and the projections that they were given for it. */
-    private final class WarmColumn {
-        private final Subject subject;
+    /** Frees each projection as soon as no scan is reading it. */
+    @Override
+    public void close() {
+        closed = true;
+        byKey.values().forEach(demand -> demand.keep(List.of()));
+    }
+
+    /** What scans have asked for by one key, and the projections that they were given for it. */
+    private final class Demand {
+        private final UUID index;
+        private final SharedField key;
         private final Map<SharedField, Long> askedAtTick = new ConcurrentHashMap<>();
         private final AtomicLong scansSinceBuild = new AtomicLong();
         /** The newest first. */
@@ -105,15 +153,18 @@ public final class Projections {
         private final AtomicBoolean following = new AtomicBoolean();
         private volatile long followedAtNanos = nanoTime.getAsLong();
         private volatile long olderUsedAtTick;
+        private volatile boolean beingBuilt;
         private long builtAtTick;
         private long nextBuildTick;
         private long chargedBytes;
+        private boolean forgotten;
 
-        WarmColumn(Subject subject) {
-            this.subject = subject;
+        Demand(UUID index, SharedField key) {
+            this.index = index;
+            this.key = key;
         }
 
-        List<RunReader> read(Selection selection, Set<SharedField> fields) {
+        Optional<ProjectedRows> read(List<ShardReader> readers, Set<SharedField> fields) {
             Long now = cache.tick();
             for (SharedField field : fields) {
                 if (!now.equals(askedAtTick.get(field))) {
@@ -121,20 +172,35 @@ public final class Projections {
                 }
             }
             scansSinceBuild.incrementAndGet();
+            if (mode.isForced()) {
+                force();
+            }
             followAhead();
             List<Projection> known = projections;
             for (int age = 0; age < known.size(); age++) {
-                List<RunReader> runs =
-                        known.get(age).has(fields) ? known.get(age).read(selection) : List.of();
-                if (!runs.isEmpty()) {
+                Optional<ProjectedRows> found =
+                        known.get(age).has(fields) ? known.get(age).read(readers) : Optional.empty();
+                if (found.isPresent()) {
                     if (age > 0) {
                         olderUsedAtTick = now;
                     }
                     scansServed.increment();
-                    return runs;
+                    if (mode == ProjectionMode.RANDOM
+                            && ThreadLocalRandom.current().nextInt(SCANS_PER_DROP) == 0) {
+                        keep(List.of());
+                    }
+                    return found;
                 }
             }
-            return List.of();
+            return Optional.empty();
+        }
+
+        private synchronized void force() {
+            Members members = members();
+            Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
+            if (members.size() > 0 && !isFit(members, fields) && cache.tick() >= nextBuildTick) {
+                build(members, fields);
+            }
         }
 
         private void followAhead() {
@@ -150,11 +216,13 @@ public final class Projections {
             }
         }
 
-        /** Says whether the wish is still worth keeping. */
-        boolean maintain() {
+        /** Says whether it is still worth keeping. */
+        synchronized boolean maintain() {
             askedAtTick.values().removeIf(tick -> cache.tick() - tick > TICKS_UNTIL_IDLE);
             Set<SharedField> fields = Set.copyOf(askedAtTick.keySet());
-            if (!fields.contains(subject.key()) || !scopes.isCurrent(subject.scope())) {
+            Members members = members();
+            if (!fields.contains(key) || members.size() == 0) {
+                forgotten = true;
                 keep(List.of());
                 return false;
             }
@@ -162,58 +230,97 @@ public final class Projections {
             boolean overlapping = projections.size() > 1 && isOlderInUse();
             keep(projections.stream().limit(overlapping ? 2 : 1).toList());
             if (!overlapping) {
-                renew(fields);
+                renew(members, fields);
+            }
+            if (beingBuilt || !projections.isEmpty()) {
+                long rows = members.rows();
+                fields.forEach(field -> field.projectedAt(cache.tick(), rows));
             }
             return true;
+        }
+
+        private Members members() {
+            return new Members(shards.stream()
+                    .filter(shard ->
+                            !shard.isClosed() && shard.settings().index().equals(index))
+                    .toList());
         }
 
         private boolean isOlderInUse() {
             return cache.tick() - olderUsedAtTick <= 1 && cache.tick() - builtAtTick < TICKS_OF_OVERLAP;
         }
 
+        private boolean isFit(Members members, Set<SharedField> fields) {
+            return projections.stream()
+                    .findFirst()
+                    .filter(old ->
+                            old.wear() < 1 && old.has(fields) && old.members().isSameAs(members))
+                    .isPresent();
+        }
+
         /** A worn projection that cannot be replaced yet, perhaps while others hold the room, serves until it is twice as worn. */
-        private void renew(Set<SharedField> fields) {
-            Optional<Projection> current = projections.stream().findFirst();
-            boolean fit =
-                    current.filter(old -> old.wear() < 1 && old.has(fields)).isPresent();
-            if (!fit && isAffordable(fields, current)) {
-                build(fields);
+        private void renew(Members members, Set<SharedField> fields) {
+            if (!isFit(members, fields) && isAffordable(members, fields) && building.compareAndSet(false, true)) {
+                beingBuilt = true;
+                builder.execute(() -> {
+                    try {
+                        build(members, fields);
+                    } finally {
+                        beingBuilt = false;
+                        building.set(false);
+                    }
+                });
             }
-            if (!projections.isEmpty() && projections.getFirst().wear() > 2) {
+            if (!beingBuilt && !projections.isEmpty() && projections.getFirst().wear() > 2) {
                 keep(List.of());
             }
         }
 
-        private boolean isAffordable(Set<SharedField> fields, Optional<Projection> current) {
-            long rows = subject.scope().rows();
-            long bytes = current.map(Projection::bytes)
-                    .orElse(rows * (Projection.TRACKING_BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size()));
-            return rows <= mostRows()
-                    && bytes <= cache.roomForProjections()
-                    && scansSinceBuild.get() >= LEAST_SCANS + rows / ROWS_PER_SCAN
-                    && cache.tick() >= nextBuildTick;
+        private boolean isAffordable(Members members, Set<SharedField> fields) {
+            long rows = members.rows();
+            long bytes = projections.isEmpty()
+                    ? rows * (BYTES_PER_ROW + (long) BYTES_PER_VALUE * fields.size())
+                    : projections.getFirst().offHeapBytes();
+            return rows < Integer.MAX_VALUE
+                    && scansSinceBuild.get() >= LEAST_SCANS + Math.min(MOST_SCANS, rows / ROWS_PER_SCAN)
+                    && cache.tick() >= nextBuildTick
+                    && pool.makeRoom(bytes);
         }
 
-        private void build(Set<SharedField> fields) {
+        private void build(Members members, Set<SharedField> fields) {
             scansSinceBuild.set(0);
+            long startTick = cache.tick();
             Optional<Projection> built = Optional.empty();
             try {
-                built = Projection.build(subject.scope(), subject.key(), fields, cache.roomForProjections());
+                built = Projection.build(members, key, fields, pool);
+                built.ifPresent(Projection::follow);
+            } catch (NoRoomException _) {
+                LOG.debug("There is no room for a projection by {}", key.column());
             } catch (IOException | RuntimeException e) {
-                LOG.warn("Could not build a projection by {}", subject.key().column(), e);
+                LOG.warn("Could not build a projection by {}", key.column(), e);
             }
+            adopt(built, cache.tick() - startTick);
+        }
+
+        /** The longer a build took to fail, the longer the next one waits. */
+        private synchronized void adopt(Optional<Projection> built, long ticksTaken) {
             if (built.isEmpty()) {
-                nextBuildTick = cache.tick() + TICKS_AFTER_FAILURE;
+                nextBuildTick = cache.tick() + TICKS_AFTER_FAILURE * (1 + ticksTaken / 4);
                 return;
             }
             builtAtTick = cache.tick();
             olderUsedAtTick = builtAtTick;
             keep(Stream.concat(built.stream(), projections.stream().limit(1)).toList());
+            if (forgotten || closed) {
+                keep(List.of());
+            }
         }
 
-        private void keep(List<Projection> kept) {
+        private synchronized void keep(List<Projection> kept) {
+            List<Projection> before = projections;
             projections = kept;
-            long bytes = kept.stream().mapToLong(Projection::bytes).sum();
+            before.stream().filter(old -> !kept.contains(old)).forEach(Projection::release);
+            long bytes = kept.stream().mapToLong(Projection::heapBytes).sum();
             cache.chargeProjections(bytes - chargedBytes);
             chargedBytes = bytes;
         }

@@ -3,7 +3,7 @@ package io.cutline.shard.projection;
 import io.cutline.shard.column.Codes;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Where one shard's rows are in a projection, so that a write can mark the row that it supersedes. For one thread at a time. */
+/** Where one shard's rows are among a projection's additions, so that a write can mark the row that it supersedes. For one thread at a time. */
 final class RowsBySeqNo {
     private final Codes.Builder seqNos;
     private int[] rows;
@@ -20,9 +20,10 @@ final class RowsBySeqNo {
         seqNos.add(seqNo);
     }
 
-    /** -1 if the row was left out. */
+    /** The row must have been added. */
     int find(long seqNo) {
         int at = Codes.countThrough(seqNos::get, seqNos.size(), seqNo) - 1;
-        return at >= 0 && seqNos.get(at) == seqNo ? rows[at] : -1;
+        assert at >= 0 && seqNos.get(at) == seqNo;
+        return rows[at];
     }
 }

@@ -1,54 +1,38 @@
 package io.cutline.shard.projection;
 
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.part.PartsReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 
-/** Some of a scan's readers, which one projection could serve. */
-public final class Selection {
-    /** In place of the number of a shard that is not read. No row is visible at it. */
+/**
+ * A scan's readers, as one projection sees them.
+ *
+ * @param seqNos the number that each member is read at, or {@link #UNREAD}
+ * @param read how many members are read
+ * @param others the readers of shards that are no members
+ */
+record Selection(long[] seqNos, int read, List<ShardReader> others) {
+    /** No row is visible at this number. */
     static final long UNREAD = Long.MIN_VALUE;
 
-    private final ProjectionScope scope;
-    private final List<ShardReader> readers = new ArrayList<>();
-    private final BitSet partitions = new BitSet();
-    private final long[] seqNos;
-
-    Selection(ProjectionScope scope) {
-        this.scope = scope;
-        seqNos = new long[scope.shards().size()];
+    static Selection of(List<ShardReader> readers, Members members) {
+        long[] seqNos = new long[members.size()];
         Arrays.fill(seqNos, UNREAD);
-    }
-
-    void add(int partition, List<ShardReader> group) {
-        int member = scope.firstMember(partition);
-        for (ShardReader reader : group) {
-            seqNos[member++] = reader.seqNo();
+        List<ShardReader> others = new ArrayList<>();
+        for (ShardReader reader : readers) {
+            int member = members.memberOf(((PartsReader) reader).source());
+            if (member >= 0 && seqNos[member] == UNREAD) {
+                seqNos[member] = reader.seqNo();
+            } else {
+                others.add(reader);
+            }
         }
-        readers.addAll(group);
-        partitions.set(partition);
+        return new Selection(seqNos, readers.size() - others.size(), others);
     }
 
-    public List<ShardReader> readers() {
-        return readers;
-    }
-
-    ProjectionScope scope() {
-        return scope;
-    }
-
-    BitSet partitions() {
-        return partitions;
-    }
-
-    boolean hasEveryPartition() {
-        return partitions.cardinality() == scope.partitions().size();
-    }
-
-    /** By member. */
-    long[] seqNos() {
-        return seqNos;
+    boolean readsEveryMember() {
+        return read == seqNos.length;
     }
 }

@@ -1,197 +1,279 @@
 package io.cutline.shard.projection;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
 import io.cutline.core.data.Batch;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.EndVersions;
 import io.cutline.shard.part.Part;
 import io.cutline.shard.part.PartsReader;
+import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import org.apache.lucene.util.FixedBitSet;
 
-/** Copies the rows that some readers see into a run that is sorted by key. A row whose key is NULL is left out. */
+/**
+ * Copies the rows that some readers see into a run that is sorted by key. A row whose key is NULL is left out.
+ *
+ * <p>The heap holds a bit for each row, and one column of one part at a time. So a column that is not cached is read twice: once
+ * for its range, which decides how rows are laid out, and once for its values.
+ */
 final class Sorter {
     /** Text that takes more than this for the average row is left out. */
     private static final int MOST_TEXT_BYTES = 128;
 
-    /** The rows of one part that are copied. Counting through all parts, the first of them is {@code first}. */
-    private record Share(int member, Part part, int[] rows, int first) {}
+    /** The rows of one part that are copied. In the order of copying, the first of them has the number {@code first}. */
+    private record Share(int member, Part part, FixedBitSet chosen, int first, int count) {
+        int[] rows() {
+            int[] rows = new int[count];
+            for (int i = 0, row = -1; i < count; i++) {
+                row = chosen.nextSetBit(row + 1);
+                rows[i] = row;
+            }
+            return rows;
+        }
 
-    private final ProjectionScope scope;
-    private final List<PartsReader> readers;
-    private final SharedField key;
-    private final long roomBytes;
-    private final List<Share> shares = new ArrayList<>();
-    private final List<RowsBySeqNo> rowsByMember = new ArrayList<>();
-    private int size;
-    private int[] positions;
-    /** One column after another passes through this. */
-    private long[] values;
-
-    private long bytes;
-
-    Sorter(ProjectionScope scope, List<PartsReader> readers, SharedField key, long roomBytes) {
-        this.scope = scope;
-        this.readers = readers;
-        this.key = key;
-        this.roomBytes = roomBytes;
+        Codes codes(SharedField field, Dictionary dictionary) throws IOException {
+            return part.columns().get(field).borrow(chosen.length(), dictionary);
+        }
     }
 
-    /** Empty if the key has no codes, or the run outgrows its room. */
-    Optional<Run> sort(Set<SharedField> fields) throws IOException {
-        if (!chooseRows()) {
-            return Optional.empty();
-        }
-        positions = IntStream.range(0, size).toArray();
-        values = new long[size];
-        // Nothing has moved yet, so this leaves the keys in the order of the shares.
-        if (copyCodes(key) == null) {
-            return Optional.empty();
-        }
-        KeyRanges ranges = new KeyRanges(values, partitionEnds(), positions);
-        Codes origins = copyOrigins();
-        bytes = ranges.bytes() + origins.bytes() + (long) Projection.TRACKING_BYTES_PER_ROW * size;
-        Map<SharedField, Codes> codes = new HashMap<>();
-        Map<SharedField, Texts> texts = new HashMap<>();
-        for (SharedField field : fields) {
-            Codes column = copyCodes(field);
-            if (column != null) {
-                codes.put(field, column);
-                bytes += column.bytes();
-            } else {
-                copyText(field).ifPresent(text -> texts.put(field, text));
+    private final Members members;
+    private final List<PartsReader> readers;
+    private final ChildPool pool;
+    private final NativeMemory memory;
+    private final List<Share> shares = new ArrayList<>();
+    private final PackedRows table = new PackedRows(true);
+    private final Map<SharedField, PackedColumn> codes = new HashMap<>();
+    private final Map<SharedField, PackedTexts> texts = new HashMap<>();
+    private int size;
+    private KeyRanges ranges;
+    private SortedRun.Positions positions;
+
+    /** @param memory for the run */
+    Sorter(Members members, List<PartsReader> readers, ChildPool pool, NativeMemory memory) {
+        this.members = members;
+        this.readers = readers;
+        this.pool = pool;
+        this.memory = memory;
+    }
+
+    /** Empty if the key has no codes. */
+    Optional<SortedRun> sort(SharedField key, Set<SharedField> fields) throws IOException, NoRoomException {
+        try (NativeMemory scratch = new NativeMemory(pool)) {
+            if (!sortKeys(key, scratch)) {
+                return Optional.empty();
             }
         }
-        return bytes > roomBytes || !codes.containsKey(key)
-                ? Optional.empty()
-                : Optional.of(new Run(codes, texts, origins, new EndVersions(), ranges));
+        for (SharedField field : fields) {
+            if (!field.equals(key) && !addCodes(field) && isNarrow(field)) {
+                copyText(field);
+            }
+        }
+        PackedRows.Field owners = table.add(0, members.size() - 1);
+        PackedRows.Field copyOrder = texts.isEmpty() ? null : table.add(0, size - 1);
+        table.allocate(size, memory);
+        ranges.writeKeys(codes.get(key).codes());
+        for (Share share : shares) {
+            if (!copy(share, key, owners, copyOrder)) {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(
+                new SortedRun(members, ranges, table, owners, codes, texts, copyOrder, positions, new EndVersions()));
     }
 
-    List<RowsBySeqNo> rowsByMember() {
-        return rowsByMember;
-    }
-
-    long bytes() {
-        return bytes;
-    }
-
-    private boolean chooseRows() {
-        for (int member = 0; member < readers.size(); member++) {
+    /** Chooses the rows, and finds where each goes. */
+    private boolean sortKeys(SharedField key, NativeMemory scratch) throws IOException, NoRoomException {
+        Dictionary dictionary = key.dictionary();
+        List<MemorySegment> keysByShare = new ArrayList<>();
+        int[] firsts = new int[members.size() + 1];
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        for (int member = 0; member < members.size(); member++) {
             long seqNo = readers.get(member).seqNo();
             for (Part part : readers.get(member).parts()) {
                 int end = part.rowsThrough(seqNo);
                 if (end == 0) {
                     continue;
                 }
-                Codes keys = part.columns().get(key).codes(end);
+                Codes keys = part.columns().get(key).borrow(end, dictionary);
                 if (keys == null) {
                     return false;
                 }
-                int[] rows =
-                        IntStream.range(0, end).filter(row -> !keys.isNull(row)).toArray();
-                int count = part.endVersions().keepVisible(rows, rows.length, seqNo);
-                if (count > 0) {
-                    shares.add(new Share(member, part, Arrays.copyOf(rows, count), size));
-                    size += count;
+                Share share = choose(member, part, keys, end, seqNo);
+                if (share.count() > 0) {
+                    shares.add(share);
+                    keysByShare.add(keysOf(share, keys, scratch));
+                    size = Math.addExact(size, share.count());
+                    min = Math.min(min, keys.min());
+                    max = Math.max(max, keys.max());
                 }
+            }
+            firsts[member + 1] = size;
+        }
+        codes.put(key, PackedColumn.addTo(table, min, max, false, dictionary));
+        KeyPlaces places = KeyPlaces.of(keysByShare, size, min, max, memory, scratch);
+        ranges = new KeyRanges(places, members.groups(), size, memory);
+        position(keysByShare, firsts);
+        return true;
+    }
+
+    private Share choose(int member, Part part, Codes keys, int end, long seqNo) {
+        FixedBitSet chosen = new FixedBitSet(end);
+        for (int row = 0; row < end; row++) {
+            if (!keys.isNull(row) && part.endVersions().isVisible(row, seqNo)) {
+                chosen.set(row);
+            }
+        }
+        return new Share(member, part, chosen, size, chosen.cardinality());
+    }
+
+    private static MemorySegment keysOf(Share share, Codes keys, NativeMemory scratch) throws NoRoomException {
+        MemorySegment copy = scratch.allocate((long) Long.BYTES * share.count());
+        int[] rows = share.rows();
+        for (int i = 0; i < rows.length; i++) {
+            copy.setAtIndex(JAVA_LONG, i, keys.get(rows[i]));
+        }
+        return copy;
+    }
+
+    private void position(List<MemorySegment> keysByShare, int[] firsts) throws NoRoomException {
+        for (int s = 0; s < shares.size(); s++) {
+            MemorySegment keys = keysByShare.get(s);
+            int group = members.groupOf(shares.get(s).member());
+            for (int i = 0, count = shares.get(s).count(); i < count; i++) {
+                ranges.count(keys.getAtIndex(JAVA_LONG, i), group);
+            }
+        }
+        ranges.endCounting();
+        PackedRows copied = new PackedRows(false);
+        long lastSeqNo = readers.stream().mapToLong(PartsReader::seqNo).max().orElseThrow();
+        positions = new SortedRun.Positions(firsts, copied.add(0, lastSeqNo), copied.add(0, size - 1));
+        copied.allocate(size, memory);
+        for (int s = 0; s < shares.size(); s++) {
+            position(shares.get(s), keysByShare.get(s));
+        }
+    }
+
+    private void position(Share share, MemorySegment keys) {
+        int group = members.groupOf(share.member());
+        int[] targets = new int[share.count()];
+        for (int i = 0; i < targets.length; i++) {
+            targets[i] = ranges.position(keys.getAtIndex(JAVA_LONG, i), group);
+        }
+        for (int i = 0; i < targets.length; i++) {
+            positions.rows().set(share.first() + i, targets[i]);
+        }
+        int[] rows = share.rows();
+        for (int i = 0; i < rows.length; i++) {
+            positions.seqNos().set(share.first() + i, share.part().seqNo(rows[i]));
+        }
+    }
+
+    /** Makes room in each row for the field's codes. False unless every part has them. */
+    private boolean addCodes(SharedField field) throws IOException {
+        Dictionary dictionary = field.dictionary();
+        long min = Long.MAX_VALUE;
+        long max = Long.MIN_VALUE;
+        boolean hasNulls = false;
+        for (Share share : shares) {
+            Codes source = share.codes(field, dictionary);
+            if (source == null) {
+                return false;
+            }
+            min = Math.min(min, source.min());
+            max = Math.max(max, source.max());
+            hasNulls |= source.hasNulls();
+        }
+        codes.put(field, PackedColumn.addTo(table, min, max, hasNulls, dictionary));
+        return true;
+    }
+
+    /** Judges by the first rows, so that text which is wide throughout takes no memory at all. */
+    private boolean isNarrow(SharedField field) throws IOException {
+        if (shares.isEmpty()) {
+            return true;
+        }
+        Share share = shares.getFirst();
+        int count = Math.min(share.count(), Batch.TARGET_ROWS);
+        long[] left = {(long) MOST_TEXT_BYTES * Math.min(size, Batch.TARGET_ROWS)};
+        IntPredicate fits = bytes -> spend(left, bytes);
+        return share.part().readText(field.column(), share.rows(), count, new Object[count], 0, fits) == count;
+    }
+
+    /** Leaves it out if it turns out too wide. */
+    private void copyText(SharedField field) throws IOException, NoRoomException {
+        PackedTexts copy = new PackedTexts(memory);
+        Object[] read = new Object[Batch.TARGET_ROWS];
+        int[] some = new int[read.length];
+        long[] leftInAll = {(long) MOST_TEXT_BYTES * size};
+        for (Share share : shares) {
+            int[] rows = share.rows();
+            for (int from = 0; from < rows.length; from += read.length) {
+                int count = Math.min(read.length, rows.length - from);
+                System.arraycopy(rows, from, some, 0, count);
+                long[] left = {2L * Batch.TARGET_BYTES};
+                IntPredicate fits = bytes -> spend(left, bytes) && spend(leftInAll, bytes);
+                if (share.part().readText(field.column(), some, count, read, 0, fits) < count) {
+                    return;
+                }
+                for (int i = 0; i < count; i++) {
+                    copy.add((String) read[i]);
+                }
+            }
+        }
+        copy.finish();
+        texts.put(field, copy);
+    }
+
+    private static boolean spend(long[] left, int bytes) {
+        left[0] -= bytes;
+        return left[0] >= 0;
+    }
+
+    private boolean copy(Share share, SharedField key, PackedRows.Field owners, PackedRows.Field copyOrder)
+            throws IOException {
+        int[] rows = share.rows();
+        int[] targets = new int[rows.length];
+        for (int i = 0; i < rows.length; i++) {
+            targets[i] = (int) positions.rows().get(share.first() + i);
+        }
+        for (int i = 0; i < rows.length; i++) {
+            owners.set(targets[i], share.member());
+            if (copyOrder != null) {
+                copyOrder.set(targets[i], share.first() + i);
+            }
+        }
+        for (var column : codes.entrySet()) {
+            if (!column.getKey().equals(key)) {
+                Codes source = share.codes(column.getKey(), column.getValue().dictionary());
+                if (source == null) {
+                    return false;
+                }
+                scatter(source, rows, column.getValue(), targets);
             }
         }
         return true;
     }
 
-    /** For each partition, how many rows it and the partitions before it have. */
-    private int[] partitionEnds() {
-        return IntStream.rangeClosed(1, scope.partitions().size())
-                .map(scope::firstMember)
-                .map(end -> shares.stream()
-                        .filter(share -> share.member() < end)
-                        .mapToInt(share -> share.rows().length)
-                        .sum())
-                .toArray();
-    }
-
-    private Codes copyOrigins() {
-        Origins origins = Origins.among(readers.size());
-        readers.forEach(_ -> rowsByMember.add(new RowsBySeqNo(size / readers.size())));
-        for (Share share : shares) {
-            for (int i = 0; i < share.rows().length; i++) {
-                long seqNo = share.part().seqNo(share.rows()[i]);
-                int position = positions[share.first() + i];
-                values[position] = origins.pack(share.member(), seqNo);
-                rowsByMember.get(share.member()).add(seqNo, position);
-            }
-        }
-        return toCodes(new BitSet(), null);
-    }
-
-    /** Null unless every part has codes from the field's present dictionary. */
-    private Codes copyCodes(SharedField field) {
-        Dictionary dictionary = field.dictionary();
-        BitSet nulls = new BitSet();
-        for (Share share : shares) {
-            int[] rows = share.rows();
-            Codes source = share.part().columns().get(field).codes(rows[rows.length - 1] + 1);
-            if (source == null || !Objects.equals(source.dictionary(), dictionary)) {
-                return null;
-            }
-            for (int i = 0; i < rows.length; i++) {
-                values[positions[share.first() + i]] = source.get(rows[i]);
-                if (source.isNull(rows[i])) {
-                    nulls.set(positions[share.first() + i]);
-                }
-            }
-        }
-        return toCodes(nulls, dictionary);
-    }
-
-    private Codes toCodes(BitSet nulls, Dictionary dictionary) {
-        Codes.Builder builder = new Codes.Builder(values.length, dictionary);
-        for (int row = 0; row < values.length; row++) {
-            if (nulls.get(row)) {
-                builder.addNull();
+    private static void scatter(Codes source, int[] rows, PackedColumn column, int[] targets) {
+        for (int i = 0; i < rows.length; i++) {
+            if (source.isNull(rows[i])) {
+                column.nulls().set(targets[i], 1);
             } else {
-                builder.add(values[row]);
+                column.codes().set(targets[i], source.get(rows[i]));
             }
         }
-        return builder.build();
-    }
-
-    /** Empty if it is too wide. */
-    private Optional<Texts> copyText(SharedField field) throws IOException {
-        Texts texts = new Texts(size);
-        Object[] read = new Object[Batch.TARGET_ROWS];
-        for (Share share : shares) {
-            for (int from = 0; from < share.rows().length; from += read.length) {
-                int[] rows = Arrays.copyOfRange(share.rows(), from, Math.min(share.rows().length, from + read.length));
-                long[] bytesRead = {0};
-                IntPredicate narrow = more -> {
-                    bytesRead[0] += more;
-                    return bytesRead[0] <= 2L * Batch.TARGET_BYTES;
-                };
-                if (share.part().readText(field.column(), rows, rows.length, read, 0, narrow) < rows.length) {
-                    return Optional.empty();
-                }
-                for (int i = 0; i < rows.length; i++) {
-                    texts.add((String) read[i]);
-                }
-                if (texts.bytes() > Math.min((long) MOST_TEXT_BYTES * size, roomBytes - bytes)) {
-                    return Optional.empty();
-                }
-            }
-        }
-        Texts moved = texts.moved(positions);
-        bytes += moved.bytes();
-        return Optional.of(moved);
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.shard.projection;
 
+import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -51,23 +52,21 @@ final class Texts {
         return new Texts(bytes, bounds, size);
     }
 
-    /** A copy with each row at its new position. */
-    Texts moved(int[] positions) {
-        Texts moved = new Texts(new byte[bound(size)], new int[size + 1], size);
-        for (int row = 0; row < size; row++) {
-            moved.bounds[positions[row] + 1] = bound(row + 1) - bound(row);
-        }
-        for (int row = 0; row < size; row++) {
-            moved.bounds[row + 1] += moved.bounds[row];
-        }
-        for (int row = 0; row < size; row++) {
-            int to = positions[row];
-            System.arraycopy(bytes, bound(row), moved.bytes, moved.bound(to), bound(row + 1) - bound(row));
-            if (bounds[row + 1] < 0) {
-                moved.bounds[to + 1] = ~moved.bounds[to + 1];
-            }
-        }
-        return moved;
+    int size() {
+        return size;
+    }
+
+    /** Only while there is no snapshot. */
+    void clear() {
+        size = 0;
+    }
+
+    MemorySegment bounds() {
+        return MemorySegment.ofArray(bounds).asSlice(0, Integer.BYTES * (size + 1L));
+    }
+
+    MemorySegment utf8() {
+        return MemorySegment.ofArray(bytes).asSlice(0, bound(size));
     }
 
     long bytes() {

@@ -8,8 +8,9 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.core.memory.Reservation;
-import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Coding;
+import io.cutline.shard.column.Dictionary;
 import io.cutline.shard.column.Places;
 import io.cutline.shard.column.RowValues;
 import io.cutline.shard.column.SharedField;
@@ -126,7 +127,7 @@ final class BatchBuilder {
         /** The slice's codes are held, or a cache that is too small would build them again for every run of rows. */
         private RowValues current;
 
-        private Codes source;
+        private CodeReader source;
 
         /** Where the batch's bytes stood when this column began to read. */
         private long bytesBefore;
@@ -157,9 +158,12 @@ final class BatchBuilder {
                 return slice.readText(field, picked, count, strings, offset, this::admit);
             }
             boolean measured = source.dictionary().longest() > SHORT_KEYWORD;
+            Dictionary dictionary = source.dictionary();
+            codes = ArrayUtil.grow(codes, count);
+            source.read(picked, count, codes, 0);
+            boolean hasNulls = source.hasNulls();
             for (int i = 0; i < count; i++) {
-                int row = picked[i];
-                String value = source.isNull(row) ? null : source.dictionary().value((int) source.get(row));
+                String value = hasNulls && source.isNull(picked[i]) ? null : dictionary.value((int) codes[i]);
                 if (measured && value != null && !admit(value.length())) {
                     return i;
                 }
@@ -189,9 +193,7 @@ final class BatchBuilder {
                 return read;
             }
             Places places = list.placesIn(source.dictionary());
-            for (int i = 0; i < count; i++) {
-                codes[offset + i] = source.get(picked[i]);
-            }
+            source.read(picked, count, codes, offset);
             for (int at = offset; at < offset + count; at++) {
                 codes[at] = places.of(codes[at]);
             }
@@ -201,9 +203,7 @@ final class BatchBuilder {
         private void addCodes(int[] picked, int count, int offset) {
             // Rows that another column had no room for may have left their marks.
             nulls.clear(offset, offset + count);
-            for (int i = 0; i < count; i++) {
-                codes[offset + i] = source.get(picked[i]);
-            }
+            source.read(picked, count, codes, offset);
             for (int i = 0; source.hasNulls() && i < count; i++) {
                 if (source.isNull(picked[i])) {
                     codes[offset + i] = 0;

@@ -1,7 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.shard.Scanner;
-import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.projection.RunReader;
 import java.util.Comparator;
@@ -37,7 +37,7 @@ final class BestRuns extends IntroSelector {
         Comparator<RunReader> byRank = Comparator.comparingLong(run -> ranking.ofColumn(run.codes(field)));
         for (RunReader run : runs.stream().sorted(byRank.reversed()).toList()) {
             long bound = ranking.ofBound(sink.bound());
-            Codes codes = run.codes(field);
+            CodeReader codes = run.codes(field);
             if (ranking.ofColumn(codes) >= bound) {
                 scan.all(run, (found, count) -> add(codes, bound, found, count));
                 if (!send(run)) {
@@ -48,12 +48,14 @@ final class BestRuns extends IntroSelector {
         return true;
     }
 
-    private boolean add(Codes codes, long bound, int[] found, int count) {
+    private boolean add(CodeReader codes, long bound, int[] found, int count) {
         rows = ArrayUtil.grow(rows, size + count);
         ranks = ArrayUtil.grow(ranks, size + count);
+        int first = size;
+        codes.read(found, count, ranks, first);
         for (int i = 0; i < count; i++) {
             rows[size] = found[i];
-            ranks[size] = ranking.ofRow(codes, found[i]);
+            ranks[size] = ranking.of(codes.isNull(found[i]), ranks[first + i]);
             size += ranks[size] >= bound ? 1 : 0;
         }
         return true;

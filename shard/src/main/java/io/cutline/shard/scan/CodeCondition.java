@@ -1,6 +1,6 @@
 package io.cutline.shard.scan;
 
-import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.SharedField;
 
 /** A condition that needs only its column's codes, where there are some. */
@@ -8,5 +8,5 @@ sealed interface CodeCondition extends Condition permits InRange, InList, IsNull
     SharedField field();
 
     /** Null if no row can pass. The test keeps rows in any order. */
-    RowTest on(Codes codes);
+    RowTest on(CodeReader codes);
 }

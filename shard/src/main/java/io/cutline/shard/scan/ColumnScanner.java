@@ -10,9 +10,9 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Part;
+import io.cutline.shard.projection.ProjectedRows;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.projection.RunReader;
-import io.cutline.shard.projection.Selection;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -50,25 +50,47 @@ public final class ColumnScanner implements Scanner {
 
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
-        // The codes of text say nothing of its order.
-        Optional<SortKey> sort =
-                first.filter(key -> spec.columns().get(key.column()).type() != Type.TEXT);
-        Optional<KeyedScan> keyed =
-                readers.isEmpty() ? Optional.empty() : KeyedScan.of(filter, readers.getFirst(), fields, sink.memory());
-        if (keyed.isEmpty()) {
+        Optional<SortKey> sort = usable(first);
+        Optional<InList> keys = readers.isEmpty() ? Optional.empty() : keysToProject(readers, sort);
+        if (keys.isEmpty()) {
             return scanParts(readers, sort, sink);
         }
-        KeyedScan scan = keyed.get();
+        KeyedScan scan = new KeyedScan(filter, keys.get(), fields, sink.memory());
         Set<SharedField> needed = fieldsRead(sort);
-        List<RunReader> runs = new ArrayList<>();
-        List<ShardReader> rest = new ArrayList<>();
-        for (Selection selection : projections.select(readers)) {
-            List<RunReader> found = projected(selection, scan, needed, sort.isPresent());
-            runs.addAll(found);
-            rest.addAll(found.isEmpty() ? selection.readers() : List.of());
+        List<ShardReader> rest = readers;
+        try (ProjectedRows projected = projections.read(readers, keys.get().field(), needed)) {
+            List<RunReader> runs = projected.runs();
+            if (!runs.isEmpty()
+                    && runs.stream()
+                            .allMatch(
+                                    run -> scan.canRead(run) && needed.stream().allMatch(run::holds))) {
+                boolean more =
+                        sort.isPresent() ? bestOfRuns(scan, runs, sort.get(), sink) : allOfRuns(scan, runs, sink);
+                rest = more ? projected.others() : List.of();
+            }
         }
-        boolean more = sort.isPresent() ? bestOfRuns(scan, runs, sort.get(), sink) : allOfRuns(scan, runs, sink);
-        return scan.visited() + (more && !rest.isEmpty() ? scanParts(rest, sort, sink) : 0);
+        return scan.visited() + (rest.isEmpty() ? 0 : scanParts(rest, sort, sink));
+    }
+
+    @Override
+    public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
+        Optional<SortKey> sort = usable(first);
+        return keysToProject(readers, sort)
+                .map(keys -> projections.sharing(keys.field(), fieldsRead(sort)))
+                .orElse(Sharing.NONE);
+    }
+
+    /** The codes of text say nothing of its order. */
+    private Optional<SortKey> usable(Optional<SortKey> sort) {
+        return sort.filter(key -> spec.columns().get(key.column()).type() != Type.TEXT);
+    }
+
+    /** The list to look up in a projection. Empty if the shards are better read from their parts. */
+    private Optional<InList> keysToProject(List<ShardReader> readers, Optional<SortKey> sort) {
+        boolean forced = projections.mode().isForced();
+        return KeyedScan.keysOf(filter, readers.getFirst(), forced)
+                .filter(keys ->
+                        forced || sort.isEmpty() || keys.values().size() <= SORTED_KEYS_PER_SHARD * readers.size());
     }
 
     private Set<SharedField> fieldsRead(Optional<SortKey> sort) {
@@ -77,20 +99,6 @@ public final class ColumnScanner implements Scanner {
         spec.terms().forEach(terms -> read.add(fields.apply(terms.column())));
         sort.ifPresent(key -> read.add(fields.apply(key.column())));
         return read;
-    }
-
-    /** Empty if the shards are to be read from their parts. */
-    private List<RunReader> projected(Selection selection, KeyedScan scan, Set<SharedField> needed, boolean sorted) {
-        if (sorted
-                && scan.keys().values().size()
-                        > SORTED_KEYS_PER_SHARD * selection.readers().size()) {
-            return List.of();
-        }
-        List<RunReader> runs = projections.read(selection, scan.keys().field(), needed);
-        return runs.stream()
-                        .allMatch(run -> scan.canRead(run) && needed.stream().allMatch(run::holds))
-                ? runs
-                : List.of();
     }
 
     private boolean allOfRuns(KeyedScan scan, List<RunReader> runs, Rows sink) {

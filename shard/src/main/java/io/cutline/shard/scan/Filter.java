@@ -28,8 +28,7 @@ record Filter(List<Condition> conditions, List<Expr> residue) {
         List<Condition> conditions = new ArrayList<>();
         List<Expr> residue = new ArrayList<>();
         for (ScanSpec.Terms terms : spec.terms()) {
-            conditions.add(new InList(
-                    fields.apply(terms.column()), new WantedCodes(terms.values(), terms.givesPlaces()), false));
+            conditions.add(new InList(fields.apply(terms.column()), new WantedCodes(terms), false));
         }
         spec.bloomPredicates()
                 .forEach(bloomPredicate -> conditions.add(

@@ -2,6 +2,7 @@ package io.cutline.shard.scan;
 
 import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Postings;
@@ -20,17 +21,26 @@ record InList(SharedField field, WantedCodes values, boolean negated) implements
             Set<String> strings = values.strings();
             return RowTest.onText(slice, field, memory, value -> value != null && strings.contains(value) != negated);
         }
-        if (negated) {
-            return on(codes);
-        }
         CodeSet set = values.in(codes.dictionary());
+        if (negated) {
+            return (rows, count) -> keep(codes, set, rows, count);
+        }
         return set.mayOverlap(codes.min(), codes.max()) ? new Member(this, slice, codes, set) : null;
     }
 
     @Override
-    public RowTest on(Codes codes) {
+    public RowTest on(CodeReader codes) {
         CodeSet set = values.in(codes.dictionary());
-        return (rows, count) -> keep(codes, set, rows, count);
+        long[] read = new long[Scan.RUN_ROWS];
+        return (rows, count) -> {
+            codes.read(rows, count, read, 0);
+            int kept = 0;
+            for (int i = 0; i < count; i++) {
+                rows[kept] = rows[i];
+                kept += set.contains(read[i]) != negated ? 1 : 0;
+            }
+            return RowTest.keepByNull(codes, false, rows, kept);
+        };
     }
 
     private int keep(Codes codes, CodeSet set, int[] rows, int count) {

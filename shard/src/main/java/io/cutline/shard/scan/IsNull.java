@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.SharedField;
 
@@ -16,7 +17,7 @@ record IsNull(SharedField field, boolean wanted) implements CodeCondition {
     }
 
     @Override
-    public RowTest on(Codes codes) {
+    public RowTest on(CodeReader codes) {
         if (wanted && !codes.hasNulls()) {
             return null;
         }

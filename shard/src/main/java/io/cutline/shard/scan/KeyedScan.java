@@ -27,18 +27,21 @@ final class KeyedScan {
     private final int[] rows = new int[Scan.RUN_ROWS];
     private long visited;
 
-    private KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields, MemoryAccount memory) {
+    KeyedScan(Filter filter, InList keys, IntFunction<SharedField> fields, MemoryAccount memory) {
         this.keys = keys;
         filter.conditions().forEach(condition -> others.add((CodeCondition) condition));
         others.remove(keys);
         residue = filter.residue().isEmpty() ? null : new Residue(filter.residue(), fields, memory);
     }
 
-    /** Goes by the filter's most selective list. Empty if it has no such list, or a condition that needs the shards' terms. */
-    static Optional<KeyedScan> of(
-            Filter filter, ShardReader sample, IntFunction<SharedField> fields, MemoryAccount memory) {
+    /**
+     * The filter's most selective list. Empty if it has no such list, or a condition that needs the shards' terms.
+     *
+     * @param anyList whether one that names most of its column's values will do
+     */
+    static Optional<InList> keysOf(Filter filter, ShardReader sample, boolean anyList) {
         InList best = null;
-        double least = 1.0 / VALUES_PER_KEY;
+        double least = anyList ? Double.POSITIVE_INFINITY : 1.0 / VALUES_PER_KEY;
         for (Condition condition : filter.conditions()) {
             if (!(condition instanceof CodeCondition coded)
                     || coded.field().column().equals(Column.ID)) {
@@ -52,7 +55,7 @@ final class KeyedScan {
                 }
             }
         }
-        return Optional.ofNullable(best).map(list -> new KeyedScan(filter, list, fields, memory));
+        return Optional.ofNullable(best);
     }
 
     /** Errs high, and is 0 where it cannot tell. */
@@ -60,10 +63,6 @@ final class KeyedScan {
         List<Slice> slices = Slice.of(List.of(sample));
         Codes codes = slices.isEmpty() ? null : slices.getFirst().codes(field);
         return codes == null ? 0 : codes.possibleValues();
-    }
-
-    InList keys() {
-        return keys;
     }
 
     long visited() {
@@ -84,7 +83,7 @@ final class KeyedScan {
                 return true;
             }
         }
-        return run.find(keys.values().in(run.codes(keys.field()).dictionary()), rows, count -> {
+        return run.find(keys.values().eachIn(run.codes(keys.field()).dictionary()), rows, count -> {
             int kept = keep(run, tests, count);
             return kept == 0 || out.accept(rows, kept);
         });

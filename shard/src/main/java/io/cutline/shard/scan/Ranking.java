@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.expr.SortKey;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.Coding;
 
@@ -11,10 +12,14 @@ record Ranking(boolean descending, boolean nullsFirst) {
     }
 
     long ofRow(Codes codes, int row) {
-        if (codes.isNull(row)) {
+        return of(codes.isNull(row), codes.get(row));
+    }
+
+    long of(boolean isNull, long code) {
+        if (isNull) {
             return nullsFirst ? Long.MAX_VALUE : Long.MIN_VALUE;
         }
-        return descending ? codes.get(row) : ~codes.get(row);
+        return descending ? code : ~code;
     }
 
     /** No row of the block ranks higher. */
@@ -23,7 +28,7 @@ record Ranking(boolean descending, boolean nullsFirst) {
     }
 
     /** No row of the column ranks higher. */
-    long ofColumn(Codes codes) {
+    long ofColumn(CodeReader codes) {
         return best(codes.hasNulls(), codes.min(), codes.max());
     }
 

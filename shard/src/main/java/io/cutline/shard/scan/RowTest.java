@@ -1,7 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.memory.MemoryAccount;
-import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import java.util.function.Consumer;
@@ -53,7 +53,7 @@ interface RowTest {
     }
 
     /** Keeps the rows that are NULL, or those that are not. */
-    static int keepByNull(Codes codes, boolean wanted, int[] rows, int count) {
+    static int keepByNull(CodeReader codes, boolean wanted, int[] rows, int count) {
         if (!codes.hasNulls()) {
             return wanted ? 0 : count;
         }

@@ -4,6 +4,7 @@ import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
+import io.cutline.shard.ScanSpec;
 import io.cutline.shard.column.CodeSet;
 import io.cutline.shard.column.Coding;
 import io.cutline.shard.column.Dictionary;
@@ -21,9 +22,39 @@ import java.util.stream.LongStream;
  */
 final class WantedCodes {
     /** The codes of the wanted values among the first {@code seen} entries of a dictionary. */
-    private record Resolved(int seen, int[] byPlace, CodeSet codes, Places places) {}
+    private static final class Resolved {
+        private final int seen;
+        private final int[] byPlace;
+        /** Those that the dictionary has, with a repeat wherever the list has one. */
+        private final long[] present;
+
+        private final Places places;
+        /** Made when it is first wanted, since a projection has no use for it. */
+        private volatile CodeSet set;
+
+        Resolved(int seen, int[] byPlace, long[] present, Places places) {
+            this.seen = seen;
+            this.byPlace = byPlace;
+            this.present = present;
+            this.places = places;
+        }
+
+        Resolved through(int seenNow) {
+            Resolved same = new Resolved(seenNow, byPlace, present, places);
+            same.set = set;
+            return same;
+        }
+
+        synchronized CodeSet makeSet() {
+            if (set == null) {
+                set = new CodeSet(present.clone());
+            }
+            return set;
+        }
+    }
 
     private final Vector values;
+    private final boolean distinct;
     private final boolean keepsPlaces;
     private final CodeSet numbers;
     private final Map<Dictionary, Resolved> keywords = new ConcurrentHashMap<>(2);
@@ -31,10 +62,15 @@ final class WantedCodes {
 
     /** None of the values is NULL. */
     WantedCodes(Vector values) {
-        this(values, false);
+        this(values, false, false);
     }
 
-    WantedCodes(Vector values, boolean keepsPlaces) {
+    WantedCodes(ScanSpec.Terms terms) {
+        this(terms.values(), true, terms.givesPlaces());
+    }
+
+    private WantedCodes(Vector values, boolean distinct, boolean keepsPlaces) {
+        this.distinct = distinct;
         this.keepsPlaces = keepsPlaces;
         this.values = values;
         this.numbers = switch (values) {
@@ -54,7 +90,18 @@ final class WantedCodes {
 
     /** Covers every column that was built before this call. The dictionary is null unless the values are text. */
     CodeSet in(Dictionary dictionary) {
-        return dictionary == null ? numbers : resolve(dictionary).codes();
+        if (dictionary == null) {
+            return numbers;
+        }
+        Resolved known = resolve(dictionary);
+        return known.set != null ? known.set : known.makeSet();
+    }
+
+    /** The codes of {@link #in}, each once, in an array that must not be changed. */
+    long[] eachIn(Dictionary dictionary) {
+        return dictionary != null && distinct
+                ? resolve(dictionary).present
+                : in(dictionary).codes();
     }
 
     boolean keepsPlaces() {
@@ -63,12 +110,12 @@ final class WantedCodes {
 
     /** As {@link #in}, for a list of text that keeps places. */
     Places placesIn(Dictionary dictionary) {
-        return resolve(dictionary).places();
+        return resolve(dictionary).places;
     }
 
     private Resolved resolve(Dictionary dictionary) {
         Resolved known = keywords.get(dictionary);
-        if (known == null || (known.codes().size() < size() && known.seen() < dictionary.size())) {
+        if (known == null || (known.present.length < size() && known.seen < dictionary.size())) {
             known = keywords.compute(
                     dictionary, (_, old) -> old == null ? lookUp(dictionary) : catchUp(dictionary, old));
         }
@@ -98,18 +145,18 @@ final class WantedCodes {
 
     private Resolved catchUp(Dictionary dictionary, Resolved old) {
         int seen = dictionary.size();
-        if (seen - old.seen() > size()) {
+        if (seen - old.seen > size()) {
             return lookUp(dictionary);
         }
         int[] byPlace = null;
-        for (int code = old.seen(); code < seen; code++) {
+        for (int code = old.seen; code < seen; code++) {
             Integer place = placesOfStrings().get(dictionary.value(code));
             if (place != null) {
-                byPlace = byPlace == null ? old.byPlace().clone() : byPlace;
+                byPlace = byPlace == null ? old.byPlace.clone() : byPlace;
                 byPlace[place] = code;
             }
         }
-        return byPlace == null ? new Resolved(seen, old.byPlace(), old.codes(), old.places()) : resolved(seen, byPlace);
+        return byPlace == null ? old.through(seen) : resolved(seen, byPlace);
     }
 
     private Resolved resolved(int seen, int[] byPlace) {
@@ -119,7 +166,6 @@ final class WantedCodes {
             present[count] = code;
             count += code == Dictionary.NONE ? 0 : 1;
         }
-        CodeSet codes = new CodeSet(Arrays.copyOf(present, count));
-        return new Resolved(seen, byPlace, codes, keepsPlaces ? new Places(byPlace) : null);
+        return new Resolved(seen, byPlace, Arrays.copyOf(present, count), keepsPlaces ? new Places(byPlace) : null);
     }
 }

@@ -2,7 +2,9 @@ package io.cutline.shard.store;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -44,13 +46,33 @@ public final class LuceneShardStore implements ShardStore {
     }
 
     public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
-        this(Limits.in(pool), nanoTime, new BackgroundThreads(), LuceneShardStore::map);
+        this(ProjectionMode.inForce(), pool, nanoTime);
+    }
+
+    public LuceneShardStore(ProjectionMode mode, MemoryPool pool, LongSupplier nanoTime) {
+        this(mode, Limits.in(pool), nanoTime, new BackgroundThreads(), LuceneShardStore::map);
     }
 
     LuceneShardStore(Limits limits, LongSupplier nanoTime, Background background, IOFunction<Path, Directory> disk) {
+        this(ProjectionMode.AUTO, limits, nanoTime, background, disk);
+    }
+
+    LuceneShardStore(
+            ProjectionMode mode,
+            Limits limits,
+            LongSupplier nanoTime,
+            Background background,
+            IOFunction<Path, Directory> disk) {
         this.workshop = new SharedResources(
                 limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
-        this.projections = new Projections(workshop.cache(), background::flush, nanoTime);
+        this.projections = new Projections(
+                mode,
+                workshop.cache(),
+                limits.pool().child(MemoryUse.PROJECTIONS),
+                shards,
+                background::flush,
+                background::merge,
+                nanoTime);
         this.disk = disk;
         this.background = background;
         background.everySecond(this::tick);
@@ -96,29 +118,24 @@ public final class LuceneShardStore implements ShardStore {
         return new ColumnScanner(spec, column -> workshop.cache().field(index, column), projections);
     }
 
-    /** It leaves a projection room to grow. */
-    @Override
-    public long mostDocumentsByKey() {
-        return projections.mostRows() / 4 * 3;
-    }
-
     @Override
     public void close() {
         shards.forEach(LuceneShard::close);
+        projections.close();
         background.close();
     }
 
-    /** What column arrays, postings, projections and dictionaries take now. */
+    /** What column arrays, postings, projections and dictionaries take of the heap. */
     public long cachedBytes() {
         return workshop.cache().bytes();
     }
 
-    /** What of them has left the heap for native memory. */
+    /** What they take of native memory. */
     public long offHeapBytes() {
-        return workshop.cache().offHeapBytes();
+        return workshop.cache().offHeapBytes() + projections.offHeapBytes();
     }
 
-    /** How often a group of shards has been read from a projection. */
+    /** How many scans have read a projection. */
     public long projectedScans() {
         return projections.scansServed();
     }
@@ -150,8 +167,7 @@ public final class LuceneShardStore implements ShardStore {
     private void maintainCaches() {
         try {
             workshop.cache().tidy();
-            projections.maintain(
-                    shards.stream().filter(shard -> !shard.isClosed()).toList());
+            projections.maintain();
         } finally {
             maintaining.set(false);
         }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.core.data.Mapping;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
@@ -58,7 +61,10 @@ class ProjectionPropertyTest {
         boolean tight = seed % 4 == 3;
         Limits limits =
                 new Limits(tight ? 100_000L << random.nextInt(4) : 1 << 28, 1 << 20, 1 << 17, Duration.ofSeconds(20));
-        try (var opened = new LuceneShardStore(limits, background::nanoTime, background, LuceneShardStore::map)) {
+        ChildPool offHeap = limits.pool().child(MemoryUse.PROJECTIONS);
+        ProjectionMode mode =
+                seed % 5 == 1 ? ProjectionMode.ON : seed % 5 == 2 ? ProjectionMode.RANDOM : ProjectionMode.AUTO;
+        try (var opened = new LuceneShardStore(mode, limits, background::nanoTime, background, LuceneShardStore::map)) {
             store = opened;
             for (int shard = random.nextInt(1, 7); shard > 0; shard--) {
                 members.add(new Member(shard));
@@ -69,6 +75,7 @@ class ProjectionPropertyTest {
             }
             assertThat(store.projectedScans()).isGreaterThanOrEqualTo(tight ? 0 : 20);
         }
+        assertThat(offHeap.usedBytes()).as("native memory left after closing").isZero();
     }
 
     private void step(Member member, ScanSpec spec) throws IOException {
@@ -116,12 +123,13 @@ class ProjectionPropertyTest {
         readers.forEach(ShardReader::close);
     }
 
-    /** In a worker's order. Mostly all, often whole groups, and now and then groups with a shard missing. */
+    /** In a worker's order. Mostly all, often whole groups, and now and then any shards at all. */
     private List<Member> someMembers() {
         int groupsLeftOut = random.nextBoolean() ? 0 : random.nextInt(16);
-        int shardLeftOut = random.nextInt(40);
+        int shardsLeftOut = random.nextInt(4) == 0 ? random.nextInt(128) : 0;
         return members.reversed().stream()
-                .filter(member -> (groupsLeftOut >> member.group() & 1) == 0 && member.number != shardLeftOut)
+                .filter(member ->
+                        (groupsLeftOut >> member.group() & 1) == 0 && (shardsLeftOut >> member.number & 1) == 0)
                 .toList();
     }
 
