@@ -15,6 +15,9 @@ public final class CachedColumn {
     private volatile Dictionary declined;
 
     private volatile long usedAtTick;
+    private volatile long postingsUsedAtTick;
+    private boolean codesWereShed;
+    private boolean postingsWereShed;
     private Codes.Builder codesBuilder;
     private Postings.Builder postingsBuilder;
     private volatile long chargedBytes;
@@ -53,6 +56,9 @@ public final class CachedColumn {
     /** Postings for at least the first {@code rows} rows, or null if this text has no codes. */
     public Postings postings(int rows) {
         touch();
+        if (postingsUsedAtTick != cache.tick()) {
+            postingsUsedAtTick = cache.tick();
+        }
         Postings known = postings;
         if (known == null || known.rows() < rows) {
             field.wantPostings();
@@ -119,6 +125,26 @@ public final class CachedColumn {
             codes = codes.offHeap(offHeapCache);
             postings = postings == null ? null : postings.offHeap(offHeapCache);
             charge();
+        }
+    }
+
+    /**
+     * Drops what no scan has used since a tick, because a projection now serves in its place. It does so only once: what is built
+     * again is needed by some other scan, however seldom. A memtable's arrays are small, and stay.
+     */
+    synchronized void shedUnusedSince(long tick) {
+        if (!source.isSealed()) {
+            return;
+        }
+        if (postings != null && postingsUsedAtTick < tick && !postingsWereShed) {
+            postingsWereShed = true;
+            postings = null;
+            postingsBuilder = null;
+            charge();
+        }
+        if (usedAtTick < tick && !codesWereShed) {
+            codesWereShed = true;
+            evict();
         }
     }
 

@@ -23,6 +23,9 @@ public final class ColumnCache {
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
+    /** While columns take less than one part in this many of the budget, even those that projections replace are kept, to fall back on. */
+    private static final int SPARE_SHARE = 4;
+
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
     private final long budgetBytes;
@@ -175,15 +178,18 @@ public final class ColumnCache {
                 .toList();
     }
 
-    /** Forgets idle fields, and starts a dictionary afresh when most of it can no longer be in any cached row. */
+    /** Forgets idle fields, sheds what projections replace, and starts a dictionary afresh when most of it can no longer be in any cached row. */
     private void sweep() {
         Map<SharedField, List<CachedColumn>> byField =
                 columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
+        boolean crowded = columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
+        long lastSweep = tick() - TICKS_BETWEEN_SWEEPS;
         fields.forEach((name, field) -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());
+            long projectedRows = field.rowsProjectedSince(lastSweep);
             long rows = Math.max(
-                    cached.stream().mapToLong(CachedColumn::cachedRows).sum(),
-                    field.rowsProjectedSince(tick() - TICKS_BETWEEN_SWEEPS));
+                    projectedRows,
+                    cached.stream().mapToLong(CachedColumn::cachedRows).sum());
             Dictionary dictionary = field.dictionary();
             if (tick() - field.askedAtTick() > TICKS_UNTIL_IDLE) {
                 fields.remove(name);
@@ -194,6 +200,8 @@ public final class ColumnCache {
             } else if (dictionary != null && dictionary.size() > 2 * rows + SMALL_DICTIONARY) {
                 field.replaceDictionary(new Dictionary(dictionaryRoomBytes));
                 cached.forEach(CachedColumn::evict);
+            } else if (crowded && projectedRows > 0) {
+                cached.forEach(column -> column.shedUnusedSince(lastSweep));
             }
         });
     }

@@ -1,8 +1,14 @@
 package io.cutline.shard.column;
 
 import io.cutline.core.expr.value.Values;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.BytesRefIterator;
 
 /**
  * The distinct values of one keyword field on one node, numbered in order of arrival. It only grows, until it is retired.
@@ -16,12 +22,21 @@ public final class Dictionary {
     /** So few that what one step of their look-up fetched is still in the CPU's cache for the next. */
     private static final int AT_ONCE = 256;
 
-    private static final int BYTES_PER_ENTRY = 64;
+    /** So many of the first values are kept as strings too, so that a column of few values makes none for its rows. */
+    private static final int MOST_STRINGS = 1 << 17;
+
+    private static final int MOST_VALUES = 1 << 29;
+    /** Its end, its hash and two slots, in arrays that are two thirds used. */
+    private static final int BYTES_PER_ENTRY = 24;
+
+    private static final int BYTES_PER_STRING = 40;
     /** It stops at this many times the room that is left, so that one field of unique values cannot starve the rest. */
     private static final int MAX_SHARE = 8;
 
     private final AtomicLong roomBytes;
-    private volatile String[] values = new String[64];
+    private final Utf8Values values = new Utf8Values();
+    private volatile String[] strings = new String[64];
+    /** As {@link String#hashCode} gives them. */
     private volatile int[] hashes = new int[64];
 
     private volatile int[] table = new int[128];
@@ -39,13 +54,13 @@ public final class Dictionary {
         return size;
     }
 
-    /** The length of its longest value. */
+    /** The length of its longest value, in UTF-8. */
     public int longest() {
         return longest;
     }
 
     public String value(int code) {
-        return values[code];
+        return code < MOST_STRINGS ? strings[code] : values.string(code);
     }
 
     /** The value's hash code, without fetching the value. */
@@ -62,51 +77,37 @@ public final class Dictionary {
         int[] fetched = new int[AT_ONCE];
         for (int from = 0; from < wanted.length; from += AT_ONCE) {
             int to = Math.min(wanted.length, from + AT_ONCE);
-            guess(wanted, from, to, codes, fetched);
-            confirm(wanted, from, to, codes, fetched);
+            for (int i = from; i < to; i++) {
+                codes[i] = ((String) wanted[i]).hashCode();
+            }
+            guess(codes, from, to, fetched);
+            for (int i = from; i < to; i++) {
+                if (codes[i] != NONE && !values.equalsAscii(codes[i], (String) wanted[i])) {
+                    codes[i] = find((String) wanted[i]);
+                }
+            }
         }
         return codes;
     }
 
-    /** For each value, some code with its fingerprint. {@link #NONE} only if the value is absent. */
-    private void guess(Object[] wanted, int from, int to, int[] codes, int[] firstEntries) {
-        int known = size;
-        int[] slots = table;
-        for (int i = from; i < to; i++) {
-            codes[i] = ((String) wanted[i]).hashCode();
-        }
-        for (int i = from; i < to; i++) {
-            firstEntries[i - from] = slots[Hashing.slot(codes[i], slots.length)];
-        }
-        for (int i = from; i < to; i++) {
-            codes[i] = firstEntries[i - from] == 0 ? NONE : probe(slots, known, codes[i], null);
-        }
-    }
-
-    private void confirm(Object[] wanted, int from, int to, int[] codes, int[] lengths) {
-        String[] known = values;
-        String[] guessed = new String[to - from];
-        for (int i = from; i < to; i++) {
-            guessed[i - from] = codes[i] == NONE ? "" : known[codes[i]];
-        }
-        for (int i = 0; i < guessed.length; i++) {
-            lengths[i] = guessed[i].length();
-        }
-        for (int i = from; i < to; i++) {
-            String value = (String) wanted[i];
-            if (codes[i] != NONE && !(lengths[i - from] == value.length() && value.equals(guessed[i - from]))) {
-                codes[i] = find(value);
+    /** Writes what {@link #intern} gives for each of the next {@code codes.length} values, which are UTF-8. False once there is no room for one. */
+    public boolean internAll(BytesRefIterator source, int[] codes) throws IOException {
+        BytesRefBuilder[] some = new BytesRefBuilder[Math.min(AT_ONCE, codes.length)];
+        Arrays.setAll(some, _ -> new BytesRefBuilder());
+        int[] fetched = new int[AT_ONCE];
+        for (int from = 0; from < codes.length; from += AT_ONCE) {
+            int to = Math.min(codes.length, from + AT_ONCE);
+            for (int i = from; i < to; i++) {
+                some[i - from].copyBytes(source.next());
+                codes[i] = hashOf(some[i - from].get());
             }
-        }
-    }
-
-    /** Writes what {@link #intern} gives for each value, from {@code offset} on. False once there is no room for one. */
-    public boolean internAll(String[] wanted, int[] codes, int offset) {
-        int[] found = findEach(wanted);
-        synchronized (this) {
-            for (int i = 0; i < wanted.length; i++) {
-                codes[offset + i] = found[i] == NONE ? add(wanted[i]) : found[i];
-                if (codes[offset + i] == NONE) {
+            guess(codes, from, to, fetched);
+            for (int i = from; i < to; i++) {
+                BytesRef value = some[i - from].get();
+                if (codes[i] == NONE || !values.equals(codes[i], value)) {
+                    codes[i] = add(value);
+                }
+                if (codes[i] == NONE) {
                     return false;
                 }
             }
@@ -114,19 +115,33 @@ public final class Dictionary {
         return true;
     }
 
-    /** The value's code, which is added if it is new and there is room. */
+    /** The value's code, which is added if it is new and there is room. It has no unpaired surrogate. */
     public int intern(String value) {
         int code = find(value);
-        return code == NONE ? add(value) : code;
+        return code == NONE ? add(new BytesRef(value)) : code;
+    }
+
+    /** Replaces each hash by some code with its fingerprint, and fetches that code's value. {@link #NONE} only if the value is absent. */
+    private void guess(int[] codes, int from, int to, int[] fetched) {
+        int known = size;
+        int[] slots = table;
+        for (int i = from; i < to; i++) {
+            fetched[i - from] = slots[Hashing.slot(codes[i], slots.length)];
+        }
+        for (int i = from; i < to; i++) {
+            codes[i] = fetched[i - from] == 0 ? NONE : probe(slots, known, codes[i], null);
+        }
+        values.fetch(codes, from, to, fetched);
     }
 
     private int find(String value) {
         int known = size;
-        return probe(table, known, value.hashCode(), value);
+        return probe(
+                table, known, value.hashCode(), code -> values.equalsAscii(code, value) || value.equals(value(code)));
     }
 
-    /** The first code with this hash's fingerprint and, unless it is null, this value. */
-    private int probe(int[] slots, int known, int hash, String value) {
+    /** The first code that has this hash's fingerprint and passes the test, if there is one. */
+    private static int probe(int[] slots, int known, int hash, IntPredicate test) {
         int mask = slots.length - 1;
         int fingerprint = fingerprint(hash, mask);
         for (int slot = Hashing.slot(hash, slots.length); ; slot = (slot + 1) & mask) {
@@ -135,10 +150,21 @@ public final class Dictionary {
             if (code < 0 || code >= known) {
                 return NONE;
             }
-            if ((entry & ~mask) == fingerprint && (value == null || value.equals(values[code]))) {
+            if ((entry & ~mask) == fingerprint && (test == null || test.test(code))) {
                 return code;
             }
         }
+    }
+
+    /** The hash code of the string that it spells, which only text beyond ASCII has to make. */
+    private static int hashOf(BytesRef utf8) {
+        int hash = 0;
+        int highBits = 0;
+        for (int i = utf8.offset; i < utf8.offset + utf8.length; i++) {
+            hash = 31 * hash + utf8.bytes[i];
+            highBits |= utf8.bytes[i];
+        }
+        return highBits >= 0 ? hash : utf8.utf8ToString().hashCode();
     }
 
     /** It fills the bits of a slot that no code needs, so that passing over the wrong value seldom fetches it from memory. */
@@ -150,31 +176,40 @@ public final class Dictionary {
         Hashing.insert(slots, hash, fingerprint(hash, slots.length - 1) | code);
     }
 
-    private synchronized int add(String value) {
-        int raced = find(value);
-        if (raced != NONE || retired || bytes >= MAX_SHARE * roomBytes.get()) {
-            return raced;
+    private synchronized int add(BytesRef value) {
+        int hash = hashOf(value);
+        int present = probe(table, size, hash, code -> values.equals(code, value));
+        if (present != NONE || retired || size == MOST_VALUES || bytes >= MAX_SHARE * roomBytes.get()) {
+            return present;
         }
         int code = size;
-        if (code == values.length) {
+        if (code == hashes.length) {
             grow();
         }
-        values[code] = value;
-        hashes[code] = value.hashCode();
-        insert(table, hashes[code], code);
-        bytes += BYTES_PER_ENTRY + value.length();
-        roomBytes.addAndGet(-(BYTES_PER_ENTRY + value.length()));
-        longest = Math.max(longest, value.length());
+        values.add(code, value);
+        hashes[code] = hash;
+        long more = (long) BYTES_PER_ENTRY + value.length;
+        if (code < MOST_STRINGS) {
+            strings[code] = new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
+            more += BYTES_PER_STRING + value.length;
+        }
+        insert(table, hash, code);
+        bytes += more;
+        roomBytes.addAndGet(-more);
+        longest = Math.max(longest, value.length);
         size = code + 1;
         return code;
     }
 
     private void grow() {
-        values = Arrays.copyOf(values, 2 * size);
-        hashes = Arrays.copyOf(hashes, 2 * size);
+        if (size < MOST_STRINGS) {
+            strings = Arrays.copyOf(strings, 2 * size);
+        }
+        int[] known = Arrays.copyOf(hashes, 2 * size);
+        hashes = known;
         int[] larger = new int[4 * size];
-        for (int code = 0; code < size; code++) {
-            insert(larger, hashes[code], code);
+        for (int code = 0, count = size; code < count; code++) {
+            insert(larger, known[code], code);
         }
         table = larger;
     }

@@ -36,7 +36,6 @@ public final class Segment extends Part {
     private static final int SEEK_COST = 8;
 
     private static final int FILTER_BITS_PER_ID = 8;
-    private static final int INTERNED_TOGETHER = 512;
 
     private final SegmentReader reader;
     private final int rows;
@@ -242,15 +241,8 @@ public final class Segment extends Part {
 
     private boolean loadKeywords(SortedDocValues values, Codes.Builder into) throws IOException {
         int[] codes = new int[values.getValueCount()];
-        TermsEnum term = values.termsEnum();
-        for (int from = 0; from < codes.length; from += INTERNED_TOGETHER) {
-            String[] keywords = new String[Math.min(INTERNED_TOGETHER, codes.length - from)];
-            for (int i = 0; i < keywords.length; i++) {
-                keywords[i] = term.next().utf8ToString();
-            }
-            if (!into.dictionary().internAll(keywords, codes, from)) {
-                return false;
-            }
+        if (!into.dictionary().internAll(values.termsEnum(), codes)) {
+            return false;
         }
         for (int row = into.size(); row < rows; row++) {
             if (values.advanceExact(row)) {

@@ -50,6 +50,7 @@ public final class Projections implements AutoCloseable {
     private static final int MOST_KEYS = 1024;
     private static final int TICKS_UNTIL_IDLE = 600;
     private static final int TICKS_AFTER_FAILURE = 30;
+    private static final int QUIET_BUILD_TICKS = 5;
     /** Cuts lag, and stand still while a node fails. So a replaced projection serves on while it is used, for this long at most. */
     private static final int TICKS_OF_OVERLAP = 15;
 
@@ -299,7 +300,16 @@ public final class Projections implements AutoCloseable {
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Could not build a projection by {}", key.column(), e);
             }
-            adopt(built, cache.tick() - startTick);
+            long ticks = cache.tick() - startTick;
+            if (built.isPresent() && ticks > QUIET_BUILD_TICKS) {
+                LOG.info(
+                        "Built a projection of {} rows by {} in {} s: {} MB",
+                        members.rows(),
+                        key.column().name(),
+                        ticks,
+                        built.get().offHeapBytes() >> 20);
+            }
+            adopt(built, ticks);
         }
 
         /** The longer a build took to fail, the longer the next one waits. */

@@ -15,7 +15,6 @@ import java.util.function.IntPredicate;
  * has no stamp, and a stamp from before the reader's cut says that the row is gone. So only rows that ended lately cost a look-up.
  *
  * @param owners each row's member
- * @param copyOrder each row's number in the order of copying, which is the order of {@code texts}. Null if there are none
  */
 record SortedRun(
         Members members,
@@ -24,7 +23,6 @@ record SortedRun(
         PackedRows.Field owners,
         Map<SharedField, PackedColumn> codes,
         Map<SharedField, PackedTexts> texts,
-        PackedRows.Field copyOrder,
         Positions positions,
         EndVersions endVersions) {
 
@@ -137,16 +135,7 @@ record SortedRun(
 
         @Override
         public int readText(SharedField field, int[] rows, int count, Object[] into, int offset, IntPredicate admits) {
-            PackedTexts texts = run.texts.get(field);
-            long[] numbers = new long[count];
-            run.copyOrder.read(rows, count, numbers, 0);
-            for (int i = 0; i < count; i++) {
-                if (!admits.test(texts.sizeOf((int) numbers[i]))) {
-                    return i;
-                }
-                into[offset + i] = texts.get((int) numbers[i]);
-            }
-            return count;
+            return run.texts.get(field).read(rows, count, into, offset, admits);
         }
     }
 }

@@ -14,6 +14,7 @@ import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.UnicodeUtil;
 
 /**
  * Copies the rows that some readers see into a run that is sorted by key. A row whose key is NULL is left out.
@@ -45,6 +47,16 @@ final class Sorter {
 
         Codes codes(SharedField field, Dictionary dictionary) throws IOException {
             return part.columns().get(field).borrow(chosen.length(), dictionary);
+        }
+
+        /** False if these rows have too much text to hold at once. */
+        boolean readText(SharedField field, int[] rows, Object[] into) throws IOException {
+            long[] bytesRead = {0};
+            IntPredicate narrow = more -> {
+                bytesRead[0] += more;
+                return bytesRead[0] <= 2L * Batch.TARGET_BYTES;
+            };
+            return part.readText(field.column(), rows, rows.length, into, 0, narrow) == rows.length;
         }
     }
 
@@ -76,21 +88,19 @@ final class Sorter {
             }
         }
         for (SharedField field : fields) {
-            if (!field.equals(key) && !addCodes(field) && isNarrow(field)) {
-                copyText(field);
+            if (!field.equals(key) && !addCodes(field)) {
+                addText(field);
             }
         }
         PackedRows.Field owners = table.add(0, members.size() - 1);
-        PackedRows.Field copyOrder = texts.isEmpty() ? null : table.add(0, size - 1);
         table.allocate(size, memory);
         ranges.writeKeys(codes.get(key).codes());
         for (Share share : shares) {
-            if (!copy(share, key, owners, copyOrder)) {
+            if (!copy(share, key, owners)) {
                 return Optional.empty();
             }
         }
-        return Optional.of(
-                new SortedRun(members, ranges, table, owners, codes, texts, copyOrder, positions, new EndVersions()));
+        return Optional.of(new SortedRun(members, ranges, table, owners, codes, texts, positions, new EndVersions()));
     }
 
     /** Chooses the rows, and finds where each goes. */
@@ -200,50 +210,48 @@ final class Sorter {
         return true;
     }
 
-    /** Judges by the first rows, so that text which is wide throughout takes no memory at all. */
-    private boolean isNarrow(SharedField field) throws IOException {
-        if (shares.isEmpty()) {
-            return true;
-        }
-        Share share = shares.getFirst();
-        int count = Math.min(share.count(), Batch.TARGET_ROWS);
-        long[] left = {(long) MOST_TEXT_BYTES * Math.min(size, Batch.TARGET_ROWS)};
-        IntPredicate fits = bytes -> spend(left, bytes);
-        return share.part().readText(field.column(), share.rows(), count, new Object[count], 0, fits) == count;
-    }
-
-    /** Leaves it out if it turns out too wide. */
-    private void copyText(SharedField field) throws IOException, NoRoomException {
-        PackedTexts copy = new PackedTexts(memory);
+    /** Makes room for the field as text, unless it is too wide. */
+    private void addText(SharedField field) throws IOException, NoRoomException {
+        long allBytes = 0;
+        int longest = 0;
         Object[] read = new Object[Batch.TARGET_ROWS];
-        int[] some = new int[read.length];
-        long[] leftInAll = {(long) MOST_TEXT_BYTES * size};
         for (Share share : shares) {
             int[] rows = share.rows();
             for (int from = 0; from < rows.length; from += read.length) {
-                int count = Math.min(read.length, rows.length - from);
-                System.arraycopy(rows, from, some, 0, count);
-                long[] left = {2L * Batch.TARGET_BYTES};
-                IntPredicate fits = bytes -> spend(left, bytes) && spend(leftInAll, bytes);
-                if (share.part().readText(field.column(), some, count, read, 0, fits) < count) {
+                int[] some = Arrays.copyOfRange(rows, from, Math.min(rows.length, from + read.length));
+                if (!share.readText(field, some, read)) {
                     return;
                 }
-                for (int i = 0; i < count; i++) {
-                    copy.add((String) read[i]);
+                for (int i = 0; i < some.length; i++) {
+                    int length = read[i] instanceof String text
+                            ? UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length())
+                            : 0;
+                    allBytes += length;
+                    longest = Math.max(longest, length);
+                }
+                if (allBytes > (long) MOST_TEXT_BYTES * size) {
+                    return;
                 }
             }
         }
-        copy.finish();
-        texts.put(field, copy);
+        texts.put(field, new PackedTexts(table, allBytes, longest, memory));
     }
 
-    private static boolean spend(long[] left, int bytes) {
-        left[0] -= bytes;
-        return left[0] >= 0;
+    private boolean copyTexts(Share share, int[] rows, int[] targets) throws IOException {
+        Object[] read = new Object[Math.min(rows.length, Batch.TARGET_ROWS)];
+        for (var column : texts.entrySet()) {
+            for (int from = 0; from < rows.length; from += read.length) {
+                int to = Math.min(rows.length, from + read.length);
+                if (!share.readText(column.getKey(), Arrays.copyOfRange(rows, from, to), read)) {
+                    return false;
+                }
+                column.getValue().set(Arrays.copyOfRange(targets, from, to), read, to - from);
+            }
+        }
+        return true;
     }
 
-    private boolean copy(Share share, SharedField key, PackedRows.Field owners, PackedRows.Field copyOrder)
-            throws IOException {
+    private boolean copy(Share share, SharedField key, PackedRows.Field owners) throws IOException {
         int[] rows = share.rows();
         int[] targets = new int[rows.length];
         for (int i = 0; i < rows.length; i++) {
@@ -251,9 +259,6 @@ final class Sorter {
         }
         for (int i = 0; i < rows.length; i++) {
             owners.set(targets[i], share.member());
-            if (copyOrder != null) {
-                copyOrder.set(targets[i], share.first() + i);
-            }
         }
         for (var column : codes.entrySet()) {
             if (!column.getKey().equals(key)) {
@@ -264,7 +269,7 @@ final class Sorter {
                 scatter(source, rows, column.getValue(), targets);
             }
         }
-        return true;
+        return copyTexts(share, rows, targets);
     }
 
     private static void scatter(Codes source, int[] rows, PackedColumn column, int[] targets) {

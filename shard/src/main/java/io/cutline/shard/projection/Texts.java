@@ -1,6 +1,5 @@
 package io.cutline.shard.projection;
 
-import java.lang.foreign.MemorySegment;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
@@ -50,23 +49,6 @@ final class Texts {
     /** The rows so far, which later additions leave alone. */
     Texts snapshot() {
         return new Texts(bytes, bounds, size);
-    }
-
-    int size() {
-        return size;
-    }
-
-    /** Only while there is no snapshot. */
-    void clear() {
-        size = 0;
-    }
-
-    MemorySegment bounds() {
-        return MemorySegment.ofArray(bounds).asSlice(0, Integer.BYTES * (size + 1L));
-    }
-
-    MemorySegment utf8() {
-        return MemorySegment.ofArray(bytes).asSlice(0, bound(size));
     }
 
     long bytes() {

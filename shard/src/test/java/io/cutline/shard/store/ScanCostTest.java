@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,34 @@ class ScanCostTest {
             one.background.pass(700);
             one.background.runAll();
             assertThat(one.store.cachedBytes()).isEqualTo(bytesWithout);
+        }
+    }
+
+    @Test
+    void whereMemoryIsShortAProjectionReplacesColumnsAndPostingsUnlessTheyAreWantedAgain() throws IOException {
+        try (OneShard one = new OneShard(folder, new Limits(50L * ROWS, 1 << 26, 1 << 26, Duration.ofSeconds(60)))) {
+            one.apply(LongStream.range(0, ROWS)
+                    .mapToObj(n -> OneShard.document("d" + n, n % 20 * 10_000_000_000L))
+                    .toList());
+            one.settle(100);
+            ScanSpec spec =
+                    new ScanSpec(OneShard.COLUMNS, Expr.TRUE, List.of(OneShard.keys(LongStream.of(0))), List.of(2));
+            List<List<Object>> all = one.rows(spec, ROWS - 1);
+            long bytesWithout = one.store.cachedBytes();
+            IntConsumer scanFor = seconds -> {
+                for (int second = 0; second < seconds; second++) {
+                    assertThat(visited(one, spec, Optional.empty(), _ -> true)).isEqualTo(ROWS / 20);
+                    one.background.pass(1);
+                    one.background.runAll();
+                }
+            };
+
+            scanFor.accept(130);
+            assertThat(one.store.cachedBytes()).isLessThan(bytesWithout / 2);
+
+            assertThat(one.rows(spec, ROWS - 1)).isEqualTo(all);
+            scanFor.accept(130);
+            assertThat(one.store.cachedBytes()).isGreaterThanOrEqualTo(bytesWithout);
         }
     }
 

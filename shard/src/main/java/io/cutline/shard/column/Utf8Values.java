@@ -1,0 +1,96 @@
+package io.cutline.shard.column;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * A dictionary's values as UTF-8, side by side in large arrays, which cost the collector nothing. One thread at a time adds. Others
+ * may read a code that the dictionary has published.
+ */
+final class Utf8Values {
+    private static final VarHandle PAGE = MethodHandles.arrayElementVarHandle(byte[][].class);
+    /** A page of the longest keywords still fits in an array. */
+    private static final int PAGE_BITS = 12;
+
+    private static final int LAST_IN_PAGE = (1 << PAGE_BITS) - 1;
+
+    private volatile byte[][] pages = new byte[1][];
+    /** Where each value ends in its page. */
+    private volatile int[] ends = new int[64];
+
+    /** Codes count up from 0. */
+    void add(int code, BytesRef value) {
+        int number = code >>> PAGE_BITS;
+        if (code == ends.length) {
+            ends = Arrays.copyOf(ends, 2 * code);
+        }
+        if (number == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * number);
+        }
+        int start = start(ends, code);
+        int end = start + value.length;
+        byte[] page = pages[number] == null ? new byte[0] : pages[number];
+        if ((code & LAST_IN_PAGE) == LAST_IN_PAGE) {
+            page = Arrays.copyOf(page, end);
+        } else if (end > page.length) {
+            page = Arrays.copyOf(page, 2 * end);
+        }
+        System.arraycopy(value.bytes, value.offset, page, start, value.length);
+        // A reader that finds a new copy of the page must find the earlier values in it.
+        PAGE.setRelease(pages, number, page);
+        ends[code] = end;
+    }
+
+    String string(int code) {
+        int[] known = ends;
+        int start = start(known, code);
+        return new String(page(code), start, known[code] - start, StandardCharsets.UTF_8);
+    }
+
+    boolean equals(int code, BytesRef value) {
+        int[] known = ends;
+        return Arrays.equals(
+                page(code), start(known, code), known[code], value.bytes, value.offset, value.offset + value.length);
+    }
+
+    /** Whether the two are equal and have only ASCII. */
+    boolean equalsAscii(int code, String value) {
+        int[] known = ends;
+        int start = start(known, code);
+        if (known[code] - start != value.length()) {
+            return false;
+        }
+        byte[] page = page(code);
+        int difference = 0;
+        for (int i = 0; i < value.length(); i++) {
+            difference |= page[start + i] ^ value.charAt(i);
+        }
+        return difference == 0;
+    }
+
+    /** Brings the values of some codes into the CPU's cache, with the misses overlapping. It passes over negative codes. */
+    void fetch(int[] codes, int from, int to, int[] scratch) {
+        int[] known = ends;
+        for (int i = from; i < to; i++) {
+            scratch[i - from] = codes[i] < 0 ? 0 : known[codes[i]];
+        }
+        for (int i = from; i < to; i++) {
+            int end = scratch[i - from];
+            if (end > 0) {
+                byte[] page = page(codes[i]);
+                scratch[i - from] = page[end - 1] + page[Math.min(start(known, codes[i]), end - 1)];
+            }
+        }
+    }
+
+    private byte[] page(int code) {
+        return (byte[]) PAGE.getAcquire(pages, code >>> PAGE_BITS);
+    }
+
+    private static int start(int[] ends, int code) {
+        return (code & LAST_IN_PAGE) == 0 ? 0 : ends[code - 1];
+    }
+}
