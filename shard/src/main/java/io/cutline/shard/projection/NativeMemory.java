@@ -29,7 +29,7 @@ final class NativeMemory implements AutoCloseable {
         }
         bytes += size;
         try {
-            return arena.allocate(size, Long.BYTES);
+            return HugePages.allocate(arena, size);
         } catch (OutOfMemoryError _) {
             throw new NoRoomException();
         }
