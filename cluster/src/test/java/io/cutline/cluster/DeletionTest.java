@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.Learners;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,12 @@ class DeletionTest {
         assertThat(unfenced(three, "a", "b")).isEmpty();
         assertThat(unfenced(three.settledOn(List.of("a", "b")), "a")).isEmpty();
         assertThat(unfenced(three.settledOn(List.of("a")))).containsExactly("a");
+
+        GroupInfo widened = three.withLearners(new Learners(List.of("x"), List.of("x", "y")));
+        assertThat(unfenced(widened, "a", "b")).isEmpty();
+        assertThat(unfenced(widened, "a", "x", "y")).containsExactly("b", "c");
+        assertThat(unfenced(three.settledOn(List.of("a", "b")).movingTo(List.of("a")), "b"))
+                .containsExactly("a");
 
         GroupInfo moving = three.movingTo(List.of("a", "b", "d"));
         assertThat(unfenced(moving, "a", "c")).containsExactly("b", "d");

@@ -136,6 +136,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced) {
+        return run(() -> change(new Command.SetReplicas(index, replicas, forced)));
+    }
+
+    @Override
     public CompletableFuture<Void> drain(String node, boolean draining) {
         return run(() -> change(new Command.Drain(node, draining)));
     }

@@ -75,13 +75,17 @@ final class Diagnosis {
         if (!group.started() || survey.leader(group).isEmpty()) {
             fatal.add(what + ": no leader");
         }
-        if (group.members().size() < wanted) {
-            lesser.add("%s: %d of %d replicas".formatted(what, group.members().size(), wanted));
+        if (group.readers().size() < wanted) {
+            lesser.add("%s: %d of %d replicas".formatted(what, group.readers().size(), wanted));
         }
-        // While a replica moves, either set of nodes will do.
-        if (group.target().size() < group.members().size()
-                || !group.target().stream().allMatch(node -> survey.isStarted(group, node))) {
-            group.members().stream()
+        examine(what, group, group.members(), group.target());
+        examine(what, group, group.learners().members(), group.learners().target());
+    }
+
+    /** While a replica moves, either set of nodes will do. */
+    private void examine(String what, GroupInfo group, List<String> members, List<String> target) {
+        if (target.size() < members.size() || !target.stream().allMatch(node -> survey.isStarted(group, node))) {
+            members.stream()
                     .filter(node -> !survey.isStarted(group, node))
                     .forEach(
                             node -> lesser.add("%s: the replica on %s %s".formatted(what, node, ailment(group, node))));
@@ -109,7 +113,7 @@ final class Diagnosis {
         }
         Health.ReplicaState replicaState = !survey.isStarted(group, node)
                 ? Health.ReplicaState.INITIALIZING
-                : group.target().contains(node) ? Health.ReplicaState.STARTED : Health.ReplicaState.RELOCATING;
+                : group.planned().contains(node) ? Health.ReplicaState.STARTED : Health.ReplicaState.RELOCATING;
         OptionalLong docs = survey.running(group, node).stream()
                 .mapToLong(running -> running.documentCounts()[shard - group.firstShard()])
                 .findFirst();
@@ -118,12 +122,19 @@ final class Diagnosis {
                 shard,
                 Optional.of(node),
                 survey.leader(group).equals(Optional.of(node)),
+                !group.members().contains(node) && group.learners().hosts().contains(node),
                 replicaState,
                 docs);
     }
 
     private static Health.Replica unassigned(IndexInfo index, int shard) {
         return new Health.Replica(
-                index.name(), shard, Optional.empty(), false, Health.ReplicaState.UNASSIGNED, OptionalLong.empty());
+                index.name(),
+                shard,
+                Optional.empty(),
+                false,
+                false,
+                Health.ReplicaState.UNASSIGNED,
+                OptionalLong.empty());
     }
 }

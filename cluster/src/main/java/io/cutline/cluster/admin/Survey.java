@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What the nodes said of their replicas, all after one question was put.
@@ -25,28 +26,39 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
     }
 
     Optional<String> leader(GroupInfo group) {
-        return group.hosts().stream()
+        return group.voterHosts().stream()
                 .filter(node -> report(group, node).filter(ReplicaReport::leads).isPresent())
                 .max(Comparator.comparingLong(
                         node -> running(group, node).orElseThrow().status().term()));
     }
 
-    /** The hosts on which the group could go on. */
+    /** The hosts on which the group could go on. Learners make up for lost voters, those that have applied most first. */
     List<String> survivors(GroupInfo group) {
-        return group.hosts().stream()
+        List<String> voters = intact(group, group.voterHosts());
+        Stream<String> learners = intact(group, group.learners().hosts()).stream()
+                .filter(node -> !voters.contains(node))
+                .sorted(Comparator.comparingLong(
+                        node -> -running(group, node).orElseThrow().status().appliedIndex()))
+                .limit(Math.max(0, GroupInfo.MAX_VOTERS - voters.size()));
+        return Stream.concat(voters.stream(), learners).toList();
+    }
+
+    private List<String> intact(GroupInfo group, List<String> nodes) {
+        return nodes.stream()
                 .filter(node -> report(group, node)
                         .filter(report -> report.intact() && report.running().isPresent())
                         .isPresent())
                 .toList();
     }
 
-    /** Whether the node's replica leads, or is a sound voter that keeps up with the leader. */
+    /** Whether the node's replica leads, or is a sound voter or learner that keeps up with the leader. */
     boolean isStarted(GroupInfo group, String node) {
         Optional<ReplicaReport> report = report(group, node).filter(ReplicaReport::intact);
         return report.isPresent()
                 && leader(group)
                         .flatMap(leader -> running(group, leader))
-                        .filter(leader -> leader.status().members().contains(node))
+                        .filter(leader -> leader.status().members().contains(node)
+                                || group.learners().hosts().contains(node))
                         .filter(leader -> report.get().leads()
                                 || report.get().isCaughtUpWith(leader.status().term(), leader.recentCommitIndex()))
                         .isPresent();

@@ -126,8 +126,10 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             if (known.uuid().equals(index) && known.epoch() == epoch) {
                 GroupInfo group = known.groupOf(shard);
                 GroupReplica replica = replicas.get(group.id());
-                boolean placedHere =
-                        group.members().contains(self) || group.target().contains(self);
+                boolean placedHere = group.members().contains(self)
+                        || group.target().contains(self)
+                        || group.learners().members().contains(self)
+                        || group.learners().target().contains(self);
                 return replica != null && placedHere && replica.isReadable() && !replica.wasLeftBehindBy(group, self)
                         ? Optional.of(replica.shard(shard))
                         : Optional.empty();

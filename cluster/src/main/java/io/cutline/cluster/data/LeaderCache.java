@@ -98,7 +98,7 @@ final class LeaderCache {
             return;
         }
         nextPollNanos.put(group.id(), now + UNANSWERED_GAP_NANOS);
-        for (String node : group.hosts()) {
+        for (String node : group.voterHosts()) {
             relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {

@@ -14,6 +14,8 @@ public final class ReplicaFolder {
         public static final Mark WHOLE = new Mark("whole");
         /** The replica was the group's only one, and so would lead without asking anybody. */
         public static final Mark ALONE = new Mark("alone");
+        /** The replica was about to remove the group's other voters, so its log may already say that it is alone. */
+        public static final Mark GOING_ALONE = new Mark("going-alone");
 
         /** The replica was begun after the group's rescue of this number. */
         public static Mark begunAfter(int rescue) {

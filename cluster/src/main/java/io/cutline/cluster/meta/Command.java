@@ -184,6 +184,26 @@ public sealed interface Command {
         }
     }
 
+    @Tag(13)
+    record SetReplicas(String index, int replicas, boolean forced) implements Command {
+        @Override
+        public ClusterState applyTo(ClusterState state) {
+            IndexInfo old = state.requireIndex(index);
+            IndexInfo changed = old.withSettings(old.settings().withReplicas(replicas));
+            if (changed.settings().voters() < old.settings().voters() && !forced) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "with number_of_replicas below 2, the loss of one node stops the writes to index [",
+                        index,
+                        "] or loses its data. To accept that, add ?force=true");
+            }
+            ClusterState next = state.withIndex(changed);
+            if (replicas > old.settings().replicas()) {
+                IndexRules.checkRoomForAllReplicas(next);
+            }
+            return next;
+        }
+    }
+
     private static Optional<String> nameOfDeleted(ClusterState state, UUID index) {
         return state.deletions().keySet().stream()
                 .filter(name -> state.deletions().get(name).index().equals(index))

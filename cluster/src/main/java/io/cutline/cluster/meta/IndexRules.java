@@ -54,12 +54,28 @@ public final class IndexRules {
         }
     }
 
+    /** For replicas that are yet to be placed, and will be spread evenly. */
+    static void checkRoomForAllReplicas(ClusterState state) {
+        long nodes = state.nodes().values().stream()
+                .filter(node -> node.traits().holdsData())
+                .count();
+        long shards = state.indices().values().stream()
+                .map(IndexInfo::settings)
+                .mapToLong(settings -> settings.shards() * Math.min(nodes, settings.replicas() + 1L))
+                .sum();
+        if (shards > nodes * MAX_SHARDS_PER_NODE) {
+            throw ErrorCode.BAD_REQUEST.error(
+                    "each node would hold ", shards / nodes, " shards, and the most is ", MAX_SHARDS_PER_NODE);
+        }
+    }
+
     /** {@code state} already holds {@code index}. */
     static void checkRoom(ClusterState state, IndexInfo index) {
         Map<String, Integer> shards = new HashMap<>();
         state.dataGroups()
-                .forEach(group -> group.target().forEach(node -> shards.merge(node, group.shardCount(), Integer::sum)));
-        index.groups().stream().flatMap(group -> group.target().stream()).forEach(node -> {
+                .forEach(
+                        group -> group.planned().forEach(node -> shards.merge(node, group.shardCount(), Integer::sum)));
+        index.groups().stream().flatMap(group -> group.planned().stream()).forEach(node -> {
             if (shards.get(node) > MAX_SHARDS_PER_NODE) {
                 throw ErrorCode.BAD_REQUEST.error(
                         "node [",

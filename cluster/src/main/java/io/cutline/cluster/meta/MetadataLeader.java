@@ -223,8 +223,8 @@ final class MetadataLeader {
         changes.forEach(change -> LOG.info(
                 "Group {} on {} should be on {}",
                 change.from().id(),
-                change.from().members(),
-                change.to().target()));
+                change.from().readers(),
+                change.to().planned()));
         return Optional.of(new Command.ChangeGroups(changes));
     }
 

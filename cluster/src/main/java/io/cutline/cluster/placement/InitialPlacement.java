@@ -3,6 +3,7 @@ package io.cutline.cluster.placement;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.Learners;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.ErrorCode;
 import java.util.ArrayList;
@@ -39,8 +40,7 @@ public final class InitialPlacement {
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < count; group++) {
             int first = group * shards / count;
-            groups.add(
-                    GroupInfo.unstarted(newId(random), first, (group + 1) * shards / count - first, places.get(group)));
+            groups.add(unstarted(first, (group + 1) * shards / count - first, places.get(group), random));
         }
         return List.copyOf(groups);
     }
@@ -49,7 +49,14 @@ public final class InitialPlacement {
     public static GroupInfo replacement(
             ClusterState state, IndexSettings settings, GroupInfo old, RandomGenerator random) {
         List<String> members = places(state, 1, settings.replicas() + 1, random).getFirst();
-        return GroupInfo.unstarted(newId(random), old.firstShard(), old.shardCount(), members);
+        return unstarted(old.firstShard(), old.shardCount(), members, random);
+    }
+
+    /** The first of the nodes are in different zones, and vote. */
+    private static GroupInfo unstarted(int firstShard, int shardCount, List<String> nodes, RandomGenerator random) {
+        int voters = Math.min(nodes.size(), GroupInfo.MAX_VOTERS);
+        return GroupInfo.unstarted(newId(random), firstShard, shardCount, List.copyOf(nodes.subList(0, voters)))
+                .withLearners(Learners.NONE.movingTo(List.copyOf(nodes.subList(voters, nodes.size()))));
     }
 
     /**

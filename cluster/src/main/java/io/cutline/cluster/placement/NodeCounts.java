@@ -17,7 +17,7 @@ final class NodeCounts {
     }
 
     static NodeCounts replicas(Stream<GroupInfo> groups) {
-        return of(groups.flatMap(group -> group.target().stream()));
+        return of(groups.flatMap(group -> group.planned().stream()));
     }
 
     static NodeCounts leaders(Stream<GroupInfo> groups) {

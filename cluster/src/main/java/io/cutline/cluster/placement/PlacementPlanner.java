@@ -4,8 +4,10 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.Learners;
 import io.cutline.cluster.state.NodeInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -15,13 +17,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses the next few changes: repairs, or else moves that spread replicas over zones or even them out, or else changes of preferred leader. It never gives up a
- * data replica without a node to replace it. If each move is made and the nodes stay as they are, plans become empty.
+ * Chooses the next few changes: repairs, or else moves that spread replicas over zones or even them out, or else changes of preferred leader. Unless fewer are
+ * wanted, it never gives up a voter of an index without a node to replace it. If each move is made and the nodes stay as they are, plans become empty.
  */
 public final class PlacementPlanner {
     /** Rebuilding competes with queries for a node's disk and network. */
@@ -49,7 +52,7 @@ public final class PlacementPlanner {
         arrivals = NodeCounts.of(state.dataGroups()
                 .filter(this::canMove)
                 .flatMap(group ->
-                        group.target().stream().filter(node -> !group.members().contains(node))));
+                        group.planned().stream().filter(node -> !group.readers().contains(node))));
         state.dataGroups()
                 .forEach(group -> group.target().stream()
                         .filter(dataTakers::contains)
@@ -139,12 +142,16 @@ public final class PlacementPlanner {
                         group,
                         InitialPlacement.replacement(state.withChanges(changes), index.settings(), group, random)));
             } else if (canMove(group)) {
-                repair(group, index.settings().replicas() + 1, choice);
+                int before = changes.size();
+                repairVoters(group, index.settings().voters(), choice);
+                if (changes.size() == before) {
+                    repairLearners(group, index.settings().learners(), choice);
+                }
             }
         }
     }
 
-    private void repair(GroupInfo group, int wanted, Takers choice) {
+    private void repairVoters(GroupInfo group, int wanted, Takers choice) {
         if (!group.target().stream().allMatch(node -> group.members().contains(node) || dataTakers.contains(node))) {
             // The move cannot end. Call it off, and plan afresh from there.
             retarget(group, group.members(), choice);
@@ -157,25 +164,70 @@ public final class PlacementPlanner {
         if (group.moving() && leaving.filter(gone::contains).isEmpty()) {
             return;
         }
-        if (leaving.isPresent() || target.size() < wanted) {
+        if (target.size() > wanted && !group.moving()) {
+            shrink(group, choice);
+        } else if (leaving.isPresent() || target.size() < wanted) {
             leaving.ifPresent(target::remove);
-            choice.best(group, target).ifPresent(taker -> {
+            promotable(group, target).or(() -> choice.best(group, target)).ifPresent(taker -> {
                 target.add(taker);
                 retarget(group, target, choice);
             });
         }
     }
 
+    /**
+     * Takes one voter away, once the learners have gone. So a move to one voter starts from two, needs both, and is never given
+     * up, which a {@link io.cutline.cluster.state.Deletion} relies on.
+     */
+    private void shrink(GroupInfo group, Takers choice) {
+        List<String> voters = group.target();
+        if (group.learners().hosts().isEmpty()) {
+            String spared = Collections.max(
+                    voters.reversed(),
+                    Comparator.<String, Boolean>comparing(node -> !state.isUp(node))
+                            .thenComparing(node -> isLeaving(group, node))
+                            .thenComparingInt(node -> Zones.crowding(state, node, voters))
+                            .thenComparing(choice.replicas().lightestFirst()));
+            retarget(group, without(voters, spared), choice);
+        }
+    }
+
+    /** The learner to join those {@code staying}. It has the data already, so the group has its voters back at once. */
+    private Optional<String> promotable(GroupInfo group, List<String> staying) {
+        return group.learners().target().stream()
+                .filter(dataTakers::contains)
+                .min(Comparator.<String>comparingInt(node -> Zones.crowding(state, node, staying))
+                        .thenComparing(node -> !group.learners().members().contains(node)));
+    }
+
+    /** A learner that should leave goes even if no node can replace it, since no write depends on it. */
+    private void repairLearners(GroupInfo group, int wanted, Takers choice) {
+        Learners learners = group.learners();
+        List<String> target = new ArrayList<>(learners.target().stream()
+                .filter(node -> learners.members().contains(node) ? !mustGo(group, node) : dataTakers.contains(node))
+                .sorted(Comparator.<String, Boolean>comparing(node -> !state.isUp(node))
+                        .thenComparing(node -> !learners.members().contains(node))
+                        .thenComparing(choice.replicas().lightestFirst()))
+                .limit(wanted)
+                .toList());
+        for (int missing = wanted - target.size(); missing > 0; missing--) {
+            choice.bestLearner(group, target).ifPresent(target::add);
+        }
+        if (!Set.copyOf(target).equals(Set.copyOf(learners.target()))) {
+            change(group, group.withLearners(learners.movingTo(List.copyOf(target))), choice);
+        }
+    }
+
     private void evenCopies(IndexInfo index) {
         Takers choice = takersOf(index);
         for (GroupInfo group : straysFirst(index.groups())) {
-            if (isAtRest(group) && dataTakers.containsAll(group.members())) {
+            if (isAtRest(group) && dataTakers.containsAll(group.readers())) {
                 // Among equals the last goes, since the first leads.
-                group.target().reversed().stream()
+                group.planned().reversed().stream()
                         .sorted(choice.replicas().lightestFirst().reversed())
                         .flatMap(from -> improvement(group, from, choice).stream())
                         .findFirst()
-                        .ifPresent(target -> retarget(group, target, choice));
+                        .ifPresent(moved -> change(group, moved, choice));
             }
         }
     }
@@ -183,29 +235,39 @@ public final class PlacementPlanner {
     /** Groups that share their nodes with few others are the first to move, so that a set which a repair broke up forms again. */
     private static List<GroupInfo> straysFirst(List<GroupInfo> groups) {
         Map<Set<String>, Long> sharing = groups.stream()
-                .collect(Collectors.groupingBy(group -> Set.copyOf(group.target()), Collectors.counting()));
+                .collect(Collectors.groupingBy(group -> Set.copyOf(group.planned()), Collectors.counting()));
         NodeCounts held = NodeCounts.replicas(groups.stream());
         Map<GroupInfo, Long> missed = new HashMap<>();
         for (GroupInfo group : groups) {
-            int most = group.target().stream().mapToInt(held::get).max().orElseThrow();
-            missed.put(group, most - sharing.get(Set.copyOf(group.target())));
+            int most = group.planned().stream().mapToInt(held::get).max().orElseThrow();
+            missed.put(group, most - sharing.get(Set.copyOf(group.planned())));
         }
         return groups.stream()
                 .sorted(Comparator.<GroupInfo, Long>comparing(missed::get).reversed())
                 .toList();
     }
 
-    /** Zones come before load. No move crowds a zone more, so moves still come to an end. */
-    private Optional<List<String>> improvement(GroupInfo group, String from, Takers choice) {
+    /** For voters, zones come before load. No move crowds a zone more, so moves still come to an end. */
+    private Optional<GroupInfo> improvement(GroupInfo group, String from, Takers choice) {
+        Learners learners = group.learners();
+        if (learners.target().contains(from)) {
+            return choice.bestLearner(group, learners.target())
+                    .filter(to -> choice.replicas().improvesByMoving(from, to))
+                    .map(to -> group.withLearners(learners.movingTo(replacing(learners.target(), from, to))));
+        }
         List<String> staying = without(group.target(), from);
-        return choice.best(group, staying)
-                .filter(to -> {
-                    int relief = Zones.crowding(state, from, staying) - Zones.crowding(state, to, staying);
-                    return relief > 0 || (relief == 0 && choice.replicas().improvesByMoving(from, to));
-                })
-                .map(to -> group.target().stream()
-                        .map(node -> node.equals(from) ? to : node)
-                        .toList());
+        ToIntFunction<String> relief = to -> Zones.crowding(state, from, staying) - Zones.crowding(state, to, staying);
+        return promotable(group, staying)
+                .filter(to -> relief.applyAsInt(to) > 0)
+                .or(() -> choice.best(group, staying)
+                        .filter(to -> relief.applyAsInt(to) > 0
+                                || (relief.applyAsInt(to) == 0
+                                        && choice.replicas().improvesByMoving(from, to))))
+                .map(to -> group.movingTo(replacing(group.target(), from, to)));
+    }
+
+    private static List<String> replacing(List<String> nodes, String from, String to) {
+        return nodes.stream().map(node -> node.equals(from) ? to : node).toList();
     }
 
     private static List<String> without(List<String> nodes, String left) {
@@ -232,17 +294,24 @@ public final class PlacementPlanner {
     }
 
     private void retarget(GroupInfo group, List<String> target, Takers choice) {
-        choice.retarget(group, target);
-        changes.add(new GroupChange(group, group.movingTo(target)));
+        change(group, group.movingTo(target), choice);
+    }
+
+    private void change(GroupInfo from, GroupInfo to, Takers choice) {
+        choice.retarget(from, to);
+        changes.add(new GroupChange(from, to));
     }
 
     private boolean isLeaving(GroupInfo group, String node) {
+        return mustGo(group, node) || (!group.members().contains(node) && !state.isUp(node));
+    }
+
+    private boolean mustGo(GroupInfo group, String node) {
         NodeInfo info = state.nodes().get(node);
         return gone.contains(node)
                 || (info != null
                         && (info.draining()
-                                || (group.shardCount() > 0 && !info.traits().holdsData())))
-                || (!group.members().contains(node) && !state.isUp(node));
+                                || (group.shardCount() > 0 && !info.traits().holdsData())));
     }
 
     /** A move needs a leader, and so a majority. */
@@ -253,6 +322,6 @@ public final class PlacementPlanner {
     }
 
     private boolean isAtRest(GroupInfo group) {
-        return canMove(group) && !group.moving();
+        return canMove(group) && !group.moving() && !group.learners().moving();
     }
 }

@@ -37,10 +37,10 @@ final class Takers {
     }
 
     /** Notes that a group's target has changed. */
-    void retarget(GroupInfo group, List<String> target) {
-        group.target().forEach(node -> replicas.add(node, -1));
-        target.forEach(node -> replicas.add(node, 1));
-        target.stream().filter(node -> !group.members().contains(node)).forEach(node -> arrivals.add(node, 1));
+    void retarget(GroupInfo from, GroupInfo to) {
+        from.planned().forEach(node -> replicas.add(node, -1));
+        to.planned().forEach(node -> replicas.add(node, 1));
+        to.planned().stream().filter(node -> !from.readers().contains(node)).forEach(node -> arrivals.add(node, 1));
         sorted = false;
     }
 
@@ -49,13 +49,22 @@ final class Takers {
      * of nodes share data. Empty also while that node is busy: settling for a heavier one would mean moving the replica twice.
      */
     Optional<String> best(GroupInfo group, List<String> staying) {
+        return best(staying, node -> !group.planned().contains(node));
+    }
+
+    /** The node for a new learner: the lightest, in any zone. A voter that is leaving is not one, as it has yet to be removed. */
+    Optional<String> bestLearner(GroupInfo group, List<String> learners) {
+        List<String> voters = group.voterHosts();
+        return best(List.of(), node -> !voters.contains(node) && !learners.contains(node));
+    }
+
+    private Optional<String> best(List<String> staying, Predicate<String> outside) {
         Comparator<String> lightest = replicas.lightestFirst().thenComparing(arrivals.fewestFirst());
         if (!sorted) {
             zones.values().forEach(zone -> zone.sort(lightest));
             sorted = true;
         }
-        Set<String> familiar = completions.getOrDefault(Set.copyOf(staying), Set.of());
-        Predicate<String> outside = node -> !group.target().contains(node);
+        Set<String> familiar = staying.isEmpty() ? Set.of() : completions.getOrDefault(Set.copyOf(staying), Set.of());
         return Stream.concat(
                         familiar.stream().filter(outside),
                         zones.values().stream().flatMap(zone -> zone.stream().filter(outside).findFirst().stream()))

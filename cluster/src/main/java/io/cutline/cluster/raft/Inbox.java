@@ -37,13 +37,17 @@ final class Inbox {
 
     CompletableFuture<Calls.AppendReply> append(Calls.Append append) {
         return handle(() -> {
+            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
+            // Before the gate, which would trust a learner that has applied far enough, whatever it applied.
+            if (run.get().isContradictedBy(request)) {
+                throw new CorruptReplicaException("this replica has applied entries that its group has lost", null);
+            }
             Optional<RecoveryGate.Refusal> refusal = gate.admit(append.term(), append.pass());
             if (refusal.isPresent()) {
                 return new Calls.AppendReply.Refused(refusal.get());
             }
             requireFollower(append.term());
             appendedNanos = System.nanoTime();
-            AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             return new Calls.AppendReply.Answered(
                     synced(run.get().server().appendEntriesAsync(request)).toByteArray(),
                     run.get().appliedIndex());

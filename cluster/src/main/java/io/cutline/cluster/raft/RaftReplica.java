@@ -42,6 +42,12 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     void expectMembers(List<String> members, List<String> target);
 
     /**
+     * The nodes that get every committed entry whenever this replica leads, without being voters. Their replicas are opened
+     * like a new member's, are admitted like any that has just started, and may be made members.
+     */
+    void expectLearners(List<String> nodes);
+
+    /**
      * On the leader: catches up the new members, whose replicas must be open, then makes exactly these the voters, one at a
      * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is
      * under way, and if it would remove the leader, which must hand over first.

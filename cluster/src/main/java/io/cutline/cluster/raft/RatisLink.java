@@ -31,7 +31,6 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
-import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 
 /** Ratis's way out to other nodes. Votes leave here, if the gate lets them; entries leave by a {@link Replicator}. */
@@ -68,7 +67,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
         return parameters;
     }
 
-    /** One for each follower, while this replica leads. */
+    /** One for each follower and learner, while this replica leads. */
     Collection<Replicator> replicators() {
         replicators.removeIf(replicator -> !replicator.isCurrent());
         return replicators;
@@ -80,7 +79,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     }
 
     @Override
-    public LogAppender newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+    public Replicator newLogAppender(RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
         Replicator replicator = new Replicator(division, leader, follower, wiring, snapshots, replicators);
         replicators.add(replicator);
         return replicator;

@@ -46,6 +46,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final SnapshotReceiver receiver;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile RatisRun run;
+    private volatile List<String> learners = List.of();
     private long upkeeps;
 
     /** A change to the files, made between two runs. */
@@ -171,6 +172,11 @@ final class RatisReplica implements RaftReplica, LogView {
     }
 
     @Override
+    public void expectLearners(List<String> nodes) {
+        learners = nodes;
+    }
+
+    @Override
     public CompletableFuture<Void> changeMembers(List<String> members) {
         return errand(() -> membership.change(members));
     }
@@ -283,6 +289,7 @@ final class RatisReplica implements RaftReplica, LogView {
         }
         leaderWatch.check(run);
         takeover.check();
+        run.feed(learners);
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
             run.truncate();
         }

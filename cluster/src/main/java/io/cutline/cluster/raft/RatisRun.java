@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.lucene.util.IOUtils;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -42,6 +43,7 @@ final class RatisRun implements AutoCloseable {
     private final RaftGroupId groupId;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
+    private volatile Optional<LearnerFeed> learnerFeed = Optional.empty();
 
     /**
      * @param members the voters, unless the folder says
@@ -166,6 +168,35 @@ final class RatisRun implements AutoCloseable {
         return link.replicators();
     }
 
+    /** Called often, on the replica's serial thread. Replicators of an earlier term end by themselves. */
+    void feed(List<String> learners) throws IOException {
+        long term = term();
+        if (!leads(term)) {
+            return;
+        }
+        LearnerFeed feed = learnerFeed
+                .filter(current -> current.term() == term)
+                .orElseGet(() -> new LearnerFeed(division, link, term));
+        learnerFeed = Optional.of(feed);
+        feed.keepUp(learners);
+        if (feed.wasRejected()) {
+            handOver(Optional.empty());
+        }
+    }
+
+    /**
+     * Whether this is no voter, and the leader's log has another entry where this one has a committed one.
+     * That takes a loss of committed entries, as
+     * when two voters lose their disks at once.
+     */
+    boolean isContradictedBy(AppendEntriesRequestProto append) {
+        return append.getLeaderTerm() >= term()
+                && append.hasPreviousLog()
+                && append.getPreviousLog().getIndex() <= commitIndex()
+                && append.getPreviousLog().getTerm() > last().term()
+                && !voters().all().contains(wiring.transport().self());
+    }
+
     /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares. */
     void truncate() throws IOException {
         applier.refreshDurable();
@@ -237,6 +268,7 @@ final class RatisRun implements AutoCloseable {
     @Override
     public void close() {
         applier.halt();
+        learnerFeed.ifPresent(feed -> feed.keepUp(List.of()));
         IOUtils.closeWhileHandlingException(server);
         // If Ratis was already closing itself, that call did not wait for it to let go of the files.
         for (int i = 0; i < 1000 && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {

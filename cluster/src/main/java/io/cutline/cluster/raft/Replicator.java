@@ -25,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A leader's thread for one follower, with one append under way at a time. It stands in for Ratis's own, which never
+ * A leader's thread for one follower or learner, with one append under way at a time. It stands in for Ratis's own, which never
  * forgets what a follower has acknowledged, and tells a follower of a commit only with the next heartbeat.
  */
 final class Replicator extends LogAppenderBase {
@@ -67,13 +67,19 @@ final class Replicator extends LogAppenderBase {
         this.follower = follower;
         node = follower.getId().toString();
         replicationLimit = new ReplicationLimit(division, node, siblings);
-        term = division.getInfo().getCurrentTerm();
+        term = leader instanceof LearnerFeed feed
+                ? feed.term()
+                : division.getInfo().getCurrentTerm();
         // A new member may be filled from the log; Ratis would otherwise wait for a snapshot to have been tried.
         follower.setAttemptedToInstallSnapshot();
     }
 
     String node() {
         return node;
+    }
+
+    boolean feedsLearner() {
+        return getLeaderState() instanceof LearnerFeed;
     }
 
     long matchIndex() {
@@ -111,14 +117,15 @@ final class Replicator extends LogAppenderBase {
 
     private void step() throws IOException, InterruptedException {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
-        long end = replicationLimit.end();
+        // A learner gets only what is committed, so it never has a better log than the voters.
+        long end = feedsLearner() ? getRaftLog().getLastCommittedIndex() + 1 : replicationLimit.end();
         boolean behind = backlog.isFull(toldCommit);
         long waitMillis = behind
                 ? BACKLOG_POLL_MILLIS - follower.getLastRpcSendTime().elapsedTimeMs()
                 : next < end ? 0 : millisUntilHeartbeat();
         if (waitMillis > 0) {
-            boolean heldBack = !behind && next < getRaftLog().getNextIndex();
-            getEventAwaitForSignal().await(heldBack ? 1 : waitMillis, TimeUnit.MILLISECONDS);
+            long millis = behind ? waitMillis : Math.min(waitMillis, millisUntilNextLook(next));
+            getEventAwaitForSignal().await(millis, TimeUnit.MILLISECONDS);
             return;
         }
         Optional<TermIndex> previous = before(next);
@@ -129,6 +136,14 @@ final class Replicator extends LogAppenderBase {
         } else {
             sendSnapshot();
         }
+    }
+
+    /** Ratis signals a new entry, but not the end of a limit, and tells a learner's replicator nothing. */
+    private long millisUntilNextLook(long next) {
+        if (feedsLearner()) {
+            return COMMIT_LINGER_MILLIS;
+        }
+        return next < getRaftLog().getNextIndex() ? 1 : Long.MAX_VALUE;
     }
 
     private long millisUntilHeartbeat() {

@@ -37,6 +37,9 @@ final class Takeover {
     void check() {
         RatisRun ratis = run.get();
         List<String> voters = ratis.voters().all();
+        if (!voters.contains(self())) {
+            return;
+        }
         health.watchVoters(voters);
         long term = ratis.term();
         Optional<String> leader = ratis.leader().filter(node -> !node.equals(self()));

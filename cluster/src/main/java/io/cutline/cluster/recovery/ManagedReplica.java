@@ -133,7 +133,17 @@ final class ManagedReplica {
     }
 
     private boolean isOutgrown(GroupInfo group) {
-        return folder.has(Mark.ALONE) && !group.members().equals(List.of(context.self()));
+        // If its move was given up, it may be the only voter still, and must hand the group back.
+        boolean mayBeAlone = isGoingAlone(group) || group.abandoned().contains(context.self());
+        return !group.members().equals(List.of(context.self()))
+                && (folder.has(Mark.ALONE) || (folder.has(Mark.GOING_ALONE) && !mayBeAlone));
+    }
+
+    private boolean isGoingAlone(GroupInfo group) {
+        List<String> self = List.of(context.self());
+        return group.shardCount() > 0
+                && group.target().equals(self)
+                && !group.members().equals(self);
     }
 
     private boolean predatesRescue(GroupInfo group) {
@@ -143,8 +153,9 @@ final class ManagedReplica {
                 && !folder.has(Mark.begunAfter(rescue.number()));
     }
 
+    /** Learners are not asked. If they were, voters that had all lost their disks would start empty, and elect one of themselves. */
     private boolean hasIntactPeer(GroupInfo group) throws InterruptedException {
-        return orders.await(context.peers().askPeers(group.hosts(), id), group).values().stream()
+        return orders.await(context.peers().askPeers(group.voterHosts(), id), group).values().stream()
                 .anyMatch(ReplicaReport::intact);
     }
 
@@ -161,7 +172,7 @@ final class ManagedReplica {
                             .opener()
                             .open(
                                     folder.path(),
-                                    blankAlone ? group.settledOn(group.hosts()) : group,
+                                    blankAlone ? group.settledOn(group.voterHosts()) : group,
                                     failure::complete),
                     failure);
         } finally {
@@ -181,9 +192,15 @@ final class ManagedReplica {
             replica.throwIfFailed();
             replica.sampleCommitIndex();
             replica.raft().expectMembers(group.members(), group.target());
+            replica.raft().expectLearners(group.learners().hosts());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
             folder.set(Mark.ALONE, logIsAlone && group.members().equals(self));
-            if (!damaged && replica.isVoter(context.self())) {
+            // This comes before the change, which only this replica can make, and goes only once the other mark stands
+            // for it.
+            if (isGoingAlone(group) || group.members().equals(self)) {
+                folder.set(Mark.GOING_ALONE, isGoingAlone(group));
+            }
+            if (!damaged && replica.hasJoined(group, context.self())) {
                 markWhole();
                 folder.deleteAside();
             }

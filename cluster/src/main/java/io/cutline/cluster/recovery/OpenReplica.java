@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -37,11 +38,11 @@ final class OpenReplica implements AutoCloseable {
         }
     }
 
-    /** Out of doubt, and counted by the group. */
-    boolean isVoter(String self) {
+    /** Out of doubt, and either counted by the group or one of its learners. */
+    boolean hasJoined(GroupInfo group, String self) {
         RaftReplica.Status status = raft().status();
         return (status.role() == RaftReplica.Role.FOLLOWER || status.role() == RaftReplica.Role.LEADER)
-                && status.members().contains(self);
+                && (status.members().contains(self) || group.learners().hosts().contains(self));
     }
 
     void sampleCommitIndex() {

@@ -55,9 +55,11 @@ final class Reconfigurer {
                 // A change toward a target that was given up cannot be called back, and may yet alter the voters.
                 orders.rest(AFTER_FAILURE);
             } else if (!group.started()) {
-                settle(group);
+                settle(group, group.settledOn(group.target()));
             } else if (group.moving() || !Set.copyOf(status.members()).equals(Set.copyOf(group.target()))) {
                 move(group, status);
+            } else if (learnersHaveMoved(group, status.term())) {
+                settle(group, group.withLearners(group.learners().settled()));
             } else if (replica.replica().isShortOfSpace()) {
                 yieldToOneWithSpace(group, status.term());
             } else if (group.shardCount() > 0 && !group.target().getFirst().equals(context.self())) {
@@ -128,12 +130,18 @@ final class Reconfigurer {
                 .toList();
         if (caughtUp(group, arrivals, status.term()).containsAll(arrivals)
                 && orders.await(raft.confirmLeadership(status.term()), group)) {
-            settle(group);
+            settle(group, group.settledOn(group.target()));
         }
     }
 
-    private void settle(GroupInfo group) throws InterruptedException {
-        GroupChange change = new GroupChange(group, group.settledOn(group.target()));
+    /** Queries go to a learner only once it has been filled. */
+    private boolean learnersHaveMoved(GroupInfo group, long term) throws InterruptedException {
+        List<String> arrivals = group.learners().arrivals();
+        return group.learners().moving() && caughtUp(group, arrivals, term).containsAll(arrivals);
+    }
+
+    private void settle(GroupInfo group, GroupInfo settled) throws InterruptedException {
+        GroupChange change = new GroupChange(group, settled);
         if (!change.to().equals(group)) {
             // Hundreds of groups may settle at once. To ask again before the answer shows here would bury the metadata.
             if (settledInVersion.getNow(Long.MAX_VALUE)

@@ -24,6 +24,12 @@ public interface Admin {
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
     CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields);
 
+    /**
+     * Changes {@code number_of_replicas}. The replicas come and go afterwards, learners before voters. Lowering it below two
+     * fails with BAD_REQUEST unless it is forced.
+     */
+    CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced);
+
     /** Makes a user, who needs both, or changes what is given. */
     CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights);
 

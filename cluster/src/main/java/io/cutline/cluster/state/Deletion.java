@@ -29,8 +29,9 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
         return groups.stream()
                 .filter(group -> group.started() && !forced)
                 .flatMap(group -> {
-                    List<String> open =
-                            group.hosts().stream().filter(hasClosed.negate()).toList();
+                    List<String> open = group.voterHosts().stream()
+                            .filter(hasClosed.negate())
+                            .toList();
                     return open.stream().filter(_ -> open.size() >= smallestQuorum(group));
                 })
                 .distinct()
@@ -38,7 +39,10 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
                 .toList();
     }
 
-    /** A move adds voters before it removes any, so they are never fewer than at its start or at its end. */
+    /**
+     * A move adds voters before it removes any, so they are never fewer than at its start or at its end. A target that was given
+     * up may have left two, whose quorum is that of three. A move from several voters to one is never given up.
+     */
     private static int smallestQuorum(GroupInfo group) {
         return Math.min(group.members().size(), group.target().size()) / 2 + 1;
     }

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * A run of one index's shards that share a Raft log, and so a leader and a set of nodes.
  *
- * @param members the nodes that hold its replicas
+ * @param members the nodes that hold its voting replicas
  * @param target the nodes that should. It differs from {@code members} while a replica moves. The first should lead
  * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
@@ -20,8 +20,12 @@ public record GroupInfo(
         List<String> members,
         List<String> target,
         List<String> abandoned,
+        Learners learners,
         boolean started,
         Rescue rescue) {
+    /** More voters would slow every write, and a recovery election waits for all of them. */
+    public static final int MAX_VOTERS = 3;
+
     /**
      * The last time that an operator made the group go on without a majority. Any other replica from before then may hold writes that the
      * group has dropped.
@@ -34,29 +38,48 @@ public record GroupInfo(
 
     /** A started group. */
     public GroupInfo(UUID id, int firstShard, int shardCount, List<String> members, List<String> target) {
-        this(id, firstShard, shardCount, members, target, List.of(), true, Rescue.NONE);
+        this(id, firstShard, shardCount, members, target, List.of(), Learners.NONE, true, Rescue.NONE);
     }
 
     public static GroupInfo unstarted(UUID id, int firstShard, int shardCount, List<String> members) {
-        return new GroupInfo(id, firstShard, shardCount, members, members, List.of(), false, Rescue.NONE);
+        return new GroupInfo(
+                id, firstShard, shardCount, members, members, List.of(), Learners.NONE, false, Rescue.NONE);
     }
 
     public boolean holds(int shard) {
         return shard >= firstShard && shard < firstShard + shardCount;
     }
 
-    /** The nodes that can serve reads of this group. */
+    /** The nodes that can serve reads of this group: its voters, and then the learners that have been filled. */
     public List<String> readers() {
-        return members;
+        return learners.members().isEmpty() ? members : join(members, learners.members());
+    }
+
+    /** The nodes that should have a replica, voters first. */
+    public List<String> planned() {
+        return learners.target().isEmpty() ? target : join(target, learners.target());
     }
 
     /** Whether the node is one of the {@link #hosts}. */
     public boolean isOn(String node) {
-        return members.contains(node) || target.contains(node) || abandoned.contains(node);
+        return members.contains(node)
+                || target.contains(node)
+                || abandoned.contains(node)
+                || learners.members().contains(node)
+                || learners.target().contains(node);
     }
 
     /** Every node that may have a replica now. */
     public List<String> hosts() {
+        return join(voterHosts(), learners.hosts());
+    }
+
+    private static List<String> join(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).distinct().toList();
+    }
+
+    /** Every node that may have a voting replica now. */
+    public List<String> voterHosts() {
         return Stream.of(members, target, abandoned)
                 .flatMap(List::stream)
                 .distinct()
@@ -68,15 +91,18 @@ public record GroupInfo(
         return members.size() > 1 && other.members.size() == 1 && rescue.number() >= other.rescue.number();
     }
 
+    /** Whether the voters are changing. */
     public boolean moving() {
         return !abandoned.isEmpty() || members.size() != target.size() || !members.containsAll(target);
     }
 
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
-        return new GroupInfo(id, firstShard, shardCount, nodes, nodes, List.of(), true, rescue);
+        return new GroupInfo(
+                id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue);
     }
 
+    /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
     public GroupInfo rescuedOn(List<String> survivors) {
         return new GroupInfo(
                 id,
@@ -85,14 +111,20 @@ public record GroupInfo(
                 survivors,
                 survivors,
                 List.of(),
+                Learners.NONE,
                 true,
                 new Rescue(rescue.number() + 1, survivors));
     }
 
     public GroupInfo movingTo(List<String> nodes) {
-        List<String> left = hosts().stream()
+        List<String> left = voterHosts().stream()
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
-        return new GroupInfo(id, firstShard, shardCount, members, nodes, left, started, rescue);
+        return new GroupInfo(
+                id, firstShard, shardCount, members, nodes, left, learners.promoting(nodes), started, rescue);
+    }
+
+    public GroupInfo withLearners(Learners changed) {
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, changed, started, rescue);
     }
 }

@@ -46,5 +46,11 @@ public record Health(
 
     /** One replica of one shard. */
     public record Replica(
-            String index, int shard, Optional<String> node, boolean leader, ReplicaState state, OptionalLong docs) {}
+            String index,
+            int shard,
+            Optional<String> node,
+            boolean leader,
+            boolean learner,
+            ReplicaState state,
+            OptionalLong docs) {}
 }

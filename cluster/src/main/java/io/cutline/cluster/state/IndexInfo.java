@@ -34,6 +34,10 @@ public record IndexInfo(
         return new IndexInfo(name, uuid, epoch, open, settings, newer, groups);
     }
 
+    public IndexInfo withSettings(IndexSettings newer) {
+        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups);
+    }
+
     public IndexInfo withGroups(List<GroupInfo> changed) {
         return new IndexInfo(
                 name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed);

@@ -3,7 +3,7 @@ package io.cutline.cluster.state;
 import io.cutline.core.ErrorCode;
 
 /**
- * What an index is created with.
+ * What an index is created with. Only {@code replicas} can change.
  *
  * @param groups how many Raft groups the shards share, or {@link #AUTO}
  */
@@ -14,7 +14,7 @@ public record IndexSettings(int shards, int replicas, int maxTermsCount, int gro
 
     public IndexSettings {
         require("number_of_shards", shards, 1, 4096);
-        require("number_of_replicas", replicas, 0, 6);
+        require("number_of_replicas", replicas, 0, 63);
         require("max_terms_count", maxTermsCount, 1, Integer.MAX_VALUE);
         if (groups != AUTO) {
             require("number_of_groups", groups, 1, shards);
@@ -24,6 +24,19 @@ public record IndexSettings(int shards, int replicas, int maxTermsCount, int gro
     /** Leaves the number of groups to the cluster. */
     public IndexSettings(int shards, int replicas, int maxTermsCount) {
         this(shards, replicas, maxTermsCount, AUTO);
+    }
+
+    public IndexSettings withReplicas(int changed) {
+        return new IndexSettings(shards, changed, maxTermsCount, groups);
+    }
+
+    /** How many of a group's replicas should vote. The rest are {@link Learners}. */
+    public int voters() {
+        return Math.min(replicas + 1, GroupInfo.MAX_VOTERS);
+    }
+
+    public int learners() {
+        return replicas + 1 - voters();
     }
 
     private static void require(String name, long value, long least, long most) {

@@ -52,6 +52,9 @@ final class InstantLog implements RaftHost, RaftReplica {
     }
 
     @Override
+    public void expectLearners(List<String> nodes) {}
+
+    @Override
     public void expectMembers(List<String> members, List<String> target) {}
 
     @Override

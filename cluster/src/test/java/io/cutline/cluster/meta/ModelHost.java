@@ -64,6 +64,9 @@ final class ModelHost implements RaftHost, RaftReplica {
     }
 
     @Override
+    public void expectLearners(List<String> nodes) {}
+
+    @Override
     public void expectMembers(List<String> members, List<String> target) {}
 
     @Override

@@ -52,7 +52,8 @@ class PlacementPlannerTest {
                     .as(story)
                     .allMatch(group -> group.shardCount() >= 1
                             && group.shardCount() <= 100
-                            && Set.copyOf(group.members()).size() == Math.min(nodes, settings.replicas() + 1));
+                            && Set.copyOf(group.planned()).size() == Math.min(nodes, settings.replicas() + 1)
+                            && group.members().size() == Math.min(nodes, settings.voters()));
             assertThat(world.gap(NodeCounts.replicas(groups.stream())))
                     .as(story)
                     .isLessThanOrEqualTo(1);
@@ -156,6 +157,52 @@ class PlacementPlannerTest {
                 throw new AssertionError("with -Dseed=" + history + " in " + world.state, e);
             }
         }
+    }
+
+    @Test
+    void plansAreSafeAndComeToRestWhileTheNumberOfReplicasChanges() {
+        for (long history = seed; history < seed + HISTORIES; history++) {
+            SplittableRandom random = new SplittableRandom(history);
+            World world = new World(random, random.nextInt(1, 12));
+            try {
+                for (int step = 0; step < 60; step++) {
+                    world.upset();
+                    world.state.indices().values().stream()
+                            .filter(_ -> random.nextInt(8) == 0)
+                            .forEach(index -> world.setReplicas(index, random.nextInt(7)));
+                    world.plan();
+                    world.finishMoves(0.3);
+                }
+                world.calmDown();
+                world.assertRepairedAndEven();
+            } catch (AssertionError e) {
+                throw new AssertionError("with -Dseed=" + history + " in " + world.state, e);
+            }
+        }
+    }
+
+    @Test
+    void aLearnerTakesALostVotersPlaceAndVotersGoBackToTheirZones() {
+        World world = new World(new SplittableRandom(seed), 0);
+        IntStream.range(0, 6).forEach(i -> world.put(new NodeInfo("n" + i, "", "", "", "z" + i / 2, true, false)));
+        world.createIndex(12, 5);
+        world.calmDown();
+        for (String node : List.of("n0", "n1")) {
+            world.put(world.state.nodes().get(node).asDown());
+            world.gone.add(node);
+        }
+        world.settle();
+        assertThat(world.state.dataGroups())
+                .allMatch(group ->
+                        group.members().stream().filter(world.state::isUp).count() == 3);
+        world.calmDown();
+        assertThat(world.state.dataGroups())
+                .allMatch(group -> group.readers().size() == 6
+                        && group.members().stream()
+                                        .map(world.state::zoneOf)
+                                        .distinct()
+                                        .count()
+                                == 3);
     }
 
     @Test
@@ -279,6 +326,10 @@ class PlacementPlannerTest {
             }
         }
 
+        void setReplicas(IndexInfo index, int replicas) {
+            state = state.withIndex(index.withSettings(index.settings().withReplicas(replicas)));
+        }
+
         void upset() {
             NodeInfo node = state.nodes().get("n" + random.nextInt(state.nodes().size()));
             switch (random.nextInt(14)) {
@@ -301,7 +352,7 @@ class PlacementPlannerTest {
             changes.forEach(change -> assertSafe(change.from(), change.to()));
             NodeCounts arrivals = NodeCounts.of(changes.stream()
                     .filter(change -> change.from().started() && change.from().shardCount() > 0)
-                    .flatMap(change -> change.to().target().stream()
+                    .flatMap(change -> change.to().planned().stream()
                             .filter(node -> !change.from().hosts().contains(node))));
             assertThat(state.nodes().keySet())
                     .allMatch(node -> arrivals.get(node) <= PlacementPlanner.MAX_ARRIVALS_PER_NODE);
@@ -311,20 +362,41 @@ class PlacementPlannerTest {
 
         void assertSafe(GroupInfo from, GroupInfo to) {
             assertThat(to.target()).isNotEmpty().doesNotHaveDuplicates();
+            assertThat(to.learners().target()).doesNotHaveDuplicates().noneMatch(to.voterHosts()::contains);
             assertThat(InitialPlacement.takers(state))
-                    .containsAll(to.target().stream()
+                    .containsAll(to.planned().stream()
                             .filter(node -> !from.hosts().contains(node))
                             .toList());
             if (from.started()) {
                 assertThat(to.id()).isEqualTo(from.id());
                 assertThat(to.members()).containsExactlyInAnyOrderElementsOf(from.members());
-                assertThat(to.hosts())
+                assertThat(to.voterHosts())
                         .as("only a group's leader may let a replica go")
-                        .containsAll(from.hosts());
-                assertThat(to.target())
-                        .hasSizeGreaterThanOrEqualTo(Math.min(from.members().size(), 3));
+                        .containsAll(from.voterHosts());
+                assertThat(to.learners().members()).isEqualTo(from.learners().members());
+                if (from.shardCount() > 0 && to.target().size() < from.members().size()) {
+                    assertShrinksSafely(from, to);
+                } else {
+                    assertThat(to.target())
+                            .hasSizeGreaterThanOrEqualTo(Math.min(from.members().size(), 3));
+                }
+                if (from.target().size() == 1 && from.members().size() > 1) {
+                    assertThat(to.target())
+                            .as("a move to one voter is never given up")
+                            .hasSize(1);
+                }
             } else {
                 assertThat(to.id()).isNotEqualTo(from.id());
+            }
+        }
+
+        void assertShrinksSafely(GroupInfo from, GroupInfo to) {
+            assertThat(to.target()).hasSize(from.members().size() - 1);
+            if (to.target().size() < from.target().size()) {
+                assertThat(from.learners().hosts()).as("learners go first").isEmpty();
+                assertThat(state.indices().values())
+                        .anyMatch(index -> index.groups().contains(from)
+                                && index.settings().voters() <= to.target().size());
             }
         }
 
@@ -339,6 +411,15 @@ class PlacementPlannerTest {
                                     || (group.started() && group.members().contains(node))))
                     .filter(_ -> random.nextDouble() < chance)
                     .map(group -> new GroupChange(group, group.settledOn(group.target())))
+                    .toList());
+            state = state.withChanges(state.dataGroups()
+                    .filter(group -> group.started()
+                            && !group.moving()
+                            && group.learners().moving())
+                    .filter(group -> group.learners().arrivals().stream().allMatch(state::isUp))
+                    .filter(_ -> random.nextDouble() < chance)
+                    .map(group -> new GroupChange(
+                            group, group.withLearners(group.learners().settled())))
                     .toList());
         }
 
@@ -368,12 +449,18 @@ class PlacementPlannerTest {
         void assertRepairedAndEven() {
             List<String> takers = InitialPlacement.takers(state);
             assertThat(state.groups())
-                    .allMatch(group -> group.started() && !group.moving() && takers.containsAll(group.members()));
+                    .allMatch(group -> group.started()
+                            && !group.moving()
+                            && !group.learners().moving()
+                            && takers.containsAll(group.readers()));
             assertThat(state.metadata().members()).hasSize(InitialPlacement.votersAmong(takers.size()));
             for (IndexInfo index : state.indices().values()) {
                 assertThat(index.groups())
-                        .allMatch(group ->
-                                group.members().size() == index.settings().replicas() + 1);
+                        .allMatch(group -> group.members().size()
+                                        == index.settings().voters()
+                                && group.readers().size()
+                                        == Math.min(
+                                                takers.size(), index.settings().replicas() + 1));
                 assertThat(gap(NodeCounts.replicas(index.groups().stream())))
                         .as("replicas of " + index.name())
                         .isLessThanOrEqualTo(1);

@@ -42,7 +42,11 @@ final class ModelRaft implements LogView {
         /** A recovery election is left out because of a voter that has stopped voting. */
         STOPPED_VOTER_COUNTED,
         /** A recovery election asks only the voters that the log names. */
-        LOGGED_VOTERS_SUFFICE
+        LOGGED_VOTERS_SUFFICE,
+        /** A learner is sent entries at once, and stands in for a voter in committing them. */
+        LEARNER_COUNTED,
+        /** A learner answers reads as soon as it has started, on whatever its disk holds. */
+        LEARNER_TRUSTED_AT_ONCE
     }
 
     /** Only a configuration has voters. */
@@ -94,6 +98,8 @@ final class ModelRaft implements LogView {
     interface Owner {
         List<String> target();
 
+        List<String> learners();
+
         void elected(long term);
 
         void applied(int index, Entry entry);
@@ -117,6 +123,7 @@ final class ModelRaft implements LogView {
     private final Admissions admissions = new Admissions(this);
     private final TermChecks termChecks;
     private final Map<String, Progress> followers = new TreeMap<>();
+    private final Map<String, Progress> learners = new TreeMap<>();
     private final Map<Integer, CompletableFuture<Long>> markers = new HashMap<>();
     private Optional<String> leader = Optional.empty();
     private int commit = -1;
@@ -183,7 +190,9 @@ final class ModelRaft implements LogView {
     }
 
     boolean isTrusted() {
-        return bug == Bug.NO_GATE || gate.isTrusted();
+        return bug == Bug.NO_GATE
+                || gate.isTrusted()
+                || (bug == Bug.LEARNER_TRUSTED_AT_ONCE && owner.learners().contains(node.self()));
     }
 
     void expectMembers(List<String> members) {
@@ -266,6 +275,7 @@ final class ModelRaft implements LogView {
         leader = Optional.of(node.self());
         markers.clear();
         followers.clear();
+        learners.clear();
         peers().forEach(this::progressOf);
         // Ratis goes straight to the new voters if it is elected during a change.
         configure(configuration().current(), List.of());
@@ -285,10 +295,23 @@ final class ModelRaft implements LogView {
             if (hasQuorum(_ -> false)) {
                 commit(disk.log.size() - 1);
             }
-            followers.forEach(this::replicate);
+            followers.forEach((peer, progress) -> replicate(peer, progress, replicationLimitEnd(progress.trailing)));
+            feedLearners();
             if (isTrusted() && commit >= disk.configured()) {
                 stepTowards(owner.target());
             }
+        }
+    }
+
+    /** As {@link LearnerFeed} does. */
+    private void feedLearners() {
+        List<String> wanted = owner.learners().stream()
+                .filter(name -> !name.equals(node.self()) && !followers.containsKey(name))
+                .toList();
+        learners.keySet().retainAll(wanted);
+        for (String learner : wanted) {
+            Progress progress = learners.computeIfAbsent(learner, this::newProgress);
+            replicate(learner, progress, bug == Bug.LEARNER_COUNTED ? disk.log.size() : commit + 1);
         }
     }
 
@@ -323,13 +346,15 @@ final class ModelRaft implements LogView {
     }
 
     private Progress progressOf(String peer) {
-        return followers.computeIfAbsent(peer, _ -> {
-            Progress progress = new Progress();
-            progress.trailing = new ReconfigurationLimit(peer, configuration());
-            progress.next = disk.log.size();
-            progress.contactNanos = node.nanoTime();
-            return progress;
-        });
+        return followers.computeIfAbsent(peer, this::newProgress);
+    }
+
+    private Progress newProgress(String peer) {
+        Progress progress = new Progress();
+        progress.trailing = new ReconfigurationLimit(peer, configuration());
+        progress.next = disk.log.size();
+        progress.contactNanos = node.nanoTime();
+        return progress;
     }
 
     private void resign() {
@@ -344,10 +369,10 @@ final class ModelRaft implements LogView {
                 .toList());
     }
 
-    private void replicate(String peer, Progress progress) {
+    private void replicate(String peer, Progress progress, long end) {
         long term = disk.term;
         int from = progress.next;
-        int to = Math.clamp(replicationLimitEnd(progress.trailing), from, from + BATCH);
+        int to = Math.clamp(end, from, from + BATCH);
         List<Entry> entries = IntStream.range(from, to)
                 .mapToObj(index -> entryFor(peer, index))
                 .toList();
@@ -367,7 +392,9 @@ final class ModelRaft implements LogView {
             progress.next = reply.agreed() ? to : from / 2;
             if (reply.agreed()) {
                 progress.match = Math.max(progress.match, to - 1);
-                if (at(to - 1).term() == term && hasQuorum(other -> other.match >= to - 1)) {
+                if (at(to - 1).term() == term
+                        && (hasQuorum(other -> other.match >= to - 1)
+                                || (bug == Bug.LEARNER_COUNTED && learners.containsKey(peer)))) {
                     commit(to - 1);
                 }
             }

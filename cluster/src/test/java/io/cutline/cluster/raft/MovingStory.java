@@ -16,8 +16,17 @@ final class MovingStory extends RecoveryStory {
     /** Nodes that lost their disk and have not been trusted since. */
     private final Set<String> recovering = new TreeSet<>();
 
+    private boolean keepsLearners;
+
     MovingStory(long seed, Bug bug, int voters) {
         super(seed, bug, voters);
+    }
+
+    /** Learners also come and go, become voters, and are made of former voters. */
+    @Override
+    RecoveryStory withLearners(int count) {
+        keepsLearners = true;
+        return super.withLearners(count);
     }
 
     @Override
@@ -28,6 +37,9 @@ final class MovingStory extends RecoveryStory {
             case 1 -> strikeInMidChange(name);
             case 2 -> restartInMidRefill(name);
             default -> super.disturb(name);
+        }
+        if (keepsLearners && random.nextInt(8) == 0) {
+            addOrRemoveLearner();
         }
         settle();
     }
@@ -47,9 +59,7 @@ final class MovingStory extends RecoveryStory {
         tellReplicas();
         for (String joining : target) {
             if (!names.contains(joining)) {
-                names.add(joining);
-                disks.put(joining, new Disk());
-                start(joining);
+                open(joining);
             }
         }
     }
@@ -107,12 +117,42 @@ final class MovingStory extends RecoveryStory {
     private void settle() {
         if (hasMoved()) {
             members = target;
-            names.stream()
-                    .filter(name -> !members.contains(name))
-                    .forEach(name -> node(name).crash());
-            List.of(names, disks.keySet(), replicas.keySet(), recovering).forEach(nodes -> nodes.retainAll(members));
+            learners.removeAll(members);
+            List<String> left = names.stream()
+                    .filter(name -> !members.contains(name) && !learners.contains(name))
+                    .toList();
+            for (String name : left) {
+                if (keepsLearners && random.nextBoolean()) {
+                    // It is given a learner before it has deleted its replica.
+                    learners.add(name);
+                } else {
+                    delete(name);
+                }
+            }
             tellReplicas();
         }
+    }
+
+    private void delete(String name) {
+        node(name).crash();
+        List.of(names, learners, disks.keySet(), replicas.keySet(), recovering).forEach(nodes -> nodes.remove(name));
+    }
+
+    /** The backups stay, so a voter may return with a learner's disk, and a learner with a voter's. */
+    private void addOrRemoveLearner() {
+        String name = NODES.get(random.nextInt(NODES.size()));
+        if (!names.contains(name)) {
+            learners.add(name);
+            open(name);
+        } else if (learners.contains(name) && !target.contains(name)) {
+            delete(name);
+        }
+    }
+
+    private void open(String name) {
+        names.add(name);
+        disks.put(name, new Disk());
+        start(name);
     }
 
     /** A disk from a time alone carries a mark, and is emptied if it ever returns. */

@@ -34,6 +34,33 @@ class RecoverySimulationTest {
         Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
     }
 
+    private static RecoveryStory settledWithLearners(long seed, Bug bug) {
+        return new RecoveryStory(seed, bug, 3).withLearners(1 + (int) (seed % 2));
+    }
+
+    @Test
+    void learnersCatchUpBeforeTheyAnswerAndNobodyWaitsForThem() {
+        Seeds.run(
+                300,
+                seed -> assertThat(settledWithLearners(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @Test
+    void nothingCommittedIsLostWhileLearnersComeAndGoAndBecomeVoters() {
+        Seeds.run(
+                300,
+                seed -> assertThat(moving(seed, Bug.NONE)
+                                .withLearners((int) (seed % 3))
+                                .run())
+                        .isEmpty());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEARNER_COUNTED,replaced", "LEARNER_TRUSTED_AT_ONCE,lacks"})
+    void aPlantedBugOfLearnersIsCaught(Bug bug, String symptom) {
+        assertCaught(bug, RecoverySimulationTest::settledWithLearners, violation -> violation.contains(symptom));
+    }
+
     @Test
     void aDiskThatWonARollCallIsLostAndFoundAgain() {
         Seeds.run(20, seed -> assertThat(new FoundDiskStory(seed).run()).isEmpty());

@@ -27,6 +27,7 @@ class RecoveryStory implements ModelRaft.Owner {
 
     List<String> members;
     List<String> target;
+    final List<String> learners = new ArrayList<>();
     final Map<String, Disk> disks = new TreeMap<>();
     final Map<String, Disk> backups = new TreeMap<>();
     final Map<String, ModelRaft> replicas = new TreeMap<>();
@@ -42,6 +43,13 @@ class RecoveryStory implements ModelRaft.Owner {
         members = NODES.subList(0, voters);
         target = members;
         names = new ArrayList<>(members);
+    }
+
+    /** Adds so many learners from the start. */
+    RecoveryStory withLearners(int count) {
+        learners.addAll(NODES.subList(members.size(), members.size() + count));
+        names.addAll(learners);
+        return this;
     }
 
     /** The first violation, if any. */
@@ -101,9 +109,10 @@ class RecoveryStory implements ModelRaft.Owner {
         backups.put(name, disks.get(name).duplicate());
     }
 
-    /** Any number of disks may be lost, so long as one keeps what has been committed. */
+    /** Any number of disks may be lost, so long as one voter keeps what has been committed. */
     boolean mayReplace(String name, Disk older) {
-        return names.stream().anyMatch(other -> holds(other.equals(name) ? older : disks.get(other), committed.size()));
+        return members.stream()
+                .anyMatch(other -> holds(other.equals(name) ? older : disks.get(other), committed.size()));
     }
 
     void replaceDisk(String name, Disk older) {
@@ -150,6 +159,8 @@ class RecoveryStory implements ModelRaft.Owner {
 
     void recover() {
         heal();
+        recoverWithoutLearners();
+        heal();
         boolean recovered = sim.runUntil(
                 () -> replicas.values().stream().anyMatch(ModelRaft::leads)
                         && replicas.values().stream()
@@ -157,6 +168,18 @@ class RecoveryStory implements ModelRaft.Owner {
                                         replica.isTrusted() && replica.appliedIndex() >= committed.size() - 1),
                 Duration.ofSeconds(60));
         check(recovered, "the group did not recover");
+    }
+
+    /** Neither an election of any kind nor a commit may wait for a learner. */
+    private void recoverWithoutLearners() {
+        if (!learners.isEmpty()) {
+            learners.forEach(name -> node(name).crash());
+            members.forEach(this::start);
+            int before = committed.size();
+            check(
+                    sim.runUntil(() -> committed.size() > before, Duration.ofSeconds(60)),
+                    "the voters did not recover without the learners");
+        }
     }
 
     void start(String name) {
@@ -171,6 +194,11 @@ class RecoveryStory implements ModelRaft.Owner {
     @Override
     public List<String> target() {
         return target;
+    }
+
+    @Override
+    public List<String> learners() {
+        return learners;
     }
 
     String anyNode() {

@@ -104,7 +104,7 @@ final class Scans implements PhysicalPlanner.Counts {
         IndexInfo index = query.indices().get(name);
         Fragment.Target target = new Fragment.Target(index);
         IntStream local = index.groups().stream()
-                .filter(group -> group.members().contains(coordinator.self()))
+                .filter(group -> group.readers().contains(coordinator.self()))
                 .flatMapToInt(group -> IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()));
         Sample sample = coordinator.worker().sample(target, spec, cursors(index, local.limit(SAMPLED_SHARDS)));
         if (sample.shards() == 0) {

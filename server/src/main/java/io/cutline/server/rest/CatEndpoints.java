@@ -47,7 +47,7 @@ public final class CatEndpoints {
         if (only != null && health.state().index(only).isEmpty()) {
             throw ErrorCode.INDEX_NOT_FOUND.error("no such index [", only, "]");
         }
-        CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node");
+        CatTable table = new CatTable("index", "shard", "prirep", "state", "docs", "node", "learner");
         for (Health.Replica replica : health.replicas()) {
             if (only == null ? request.caller().may(Right.READ, replica.index()) : only.equals(replica.index())) {
                 Object docs = replica.docs().isPresent() ? replica.docs().getAsLong() : null;
@@ -57,7 +57,8 @@ public final class CatEndpoints {
                         replica.leader() ? "p" : "r",
                         replica.state(),
                         docs,
-                        replica.node().orElse(null));
+                        replica.node().orElse(null),
+                        replica.learner());
             }
         }
         return table.toReply(request);

@@ -14,7 +14,7 @@ import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import java.util.concurrent.CompletionException;
 
-/** Creating, reading and deleting indices and their mappings. */
+/** Creating, reading and deleting indices and changing their mappings and settings. */
 public final class IndexEndpoints {
     private final Documents documents;
     private final Admin admin;
@@ -33,6 +33,7 @@ public final class IndexEndpoints {
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
         admins.add("PUT POST", "/{index}/_mapping", this::putMapping);
         readers.add("GET", "/{index}/_settings", request -> describe(request, "settings"));
+        admins.add("PUT", "/{index}/_settings", this::putSettings, "force");
         admins.add("POST", "/{index}/_accept_data_loss", this::acceptDataLoss);
     }
 
@@ -75,6 +76,15 @@ public final class IndexEndpoints {
     private Reply putMapping(Request request) {
         admin.putMapping(request.segment("index"), MappingJson.parse(request.json()))
                 .join();
+        return Reply.acknowledged();
+    }
+
+    private Reply putSettings(Request request) {
+        IndexInfo index = documents.describe(request.segment("index")).join();
+        boolean forced = request.param("force").orElse("").equals("true");
+        SettingsJson.changedReplicas(request.json(), index)
+                .ifPresent(replicas ->
+                        admin.setReplicas(index.name(), replicas, forced).join());
         return Reply.acknowledged();
     }
 

@@ -6,6 +6,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
+import java.util.OptionalInt;
 
 /** An index's settings as JSON. Keys may be nested or dotted, with or without {@code index}, and numbers may be strings. */
 final class SettingsJson {
@@ -19,7 +20,7 @@ final class SettingsJson {
 
     private SettingsJson() {}
 
-    static IndexSettings parse(JsonNode settings) {
+    private static ObjectNode flat(JsonNode settings) {
         ObjectNode flat = Json.object();
         flatten("", Json.asObject(settings, "settings"), flat);
         Json.allowOnly(flat, "settings", SHARDS, REPLICAS, GROUPS, REFRESH, MAX_TERMS);
@@ -27,6 +28,36 @@ final class SettingsJson {
         if (flat.hasNonNull(REFRESH) && !flat.get(REFRESH).asText().equals(NEVER)) {
             TimeValue.parse(REFRESH, flat.get(REFRESH).asText());
         }
+        return flat;
+    }
+
+    /** The number of replicas that a change of settings asks for, if any. The others may only be given as they are. */
+    static OptionalInt changedReplicas(ObjectNode body, IndexInfo index) {
+        ObjectNode flat = flat(body.size() == 1 && body.has("settings") ? body.get("settings") : body);
+        IndexSettings now = index.settings();
+        if (flat.hasNonNull(GROUPS)
+                && groups(flat) != now.groups()
+                && groups(flat) != index.groups().size()) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    GROUPS,
+                    " cannot be changed, since groups do not split or merge. Create an index with the number that you want,",
+                    " and copy the documents to it");
+        }
+        requireUnchanged(flat, SHARDS, now.shards());
+        requireUnchanged(flat, MAX_TERMS, now.maxTermsCount());
+        return flat.has(REPLICAS)
+                ? OptionalInt.of(integer(flat, REPLICAS, IndexSettings.DEFAULT.replicas()))
+                : OptionalInt.empty();
+    }
+
+    private static void requireUnchanged(ObjectNode flat, String name, int value) {
+        if (integer(flat, name, value) != value) {
+            throw ErrorCode.BAD_REQUEST.error(name, " is fixed when an index is created");
+        }
+    }
+
+    static IndexSettings parse(JsonNode settings) {
+        ObjectNode flat = flat(settings);
         IndexSettings defaults = IndexSettings.DEFAULT;
         return new IndexSettings(
                 integer(flat, SHARDS, defaults.shards()),

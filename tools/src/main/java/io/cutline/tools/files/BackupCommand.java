@@ -64,8 +64,7 @@ public final class BackupCommand implements Callable<Integer> {
             List<String> columns,
             List<Integer> widths,
             Fingerprint contents) {
-        // The settings include the index's unique id.
-        if (!describe(name).settings().equals(before.settings())) {
+        if (!describe(name).settings().path("uuid").equals(before.settings().path("uuid"))) {
             throw new IllegalStateException(name + " was replaced during the backup");
         }
         Map<String, String> fields = new LinkedHashMap<>();
