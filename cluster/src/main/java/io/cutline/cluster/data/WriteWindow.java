@@ -24,6 +24,9 @@ final class WriteWindow {
 
     private static final long STOPPED_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** In a flood a sound group may be silent for seconds, while it flushes, and taking more then would bury it. */
+    private static final long STOPPED_IN_FLOOD_NANOS = Duration.ofSeconds(8).toNanos();
+
     /** A few clients that each wait for their answer slow down by themselves, however large their bulks. */
     private static final int ALWAYS_BULKS = 16;
 
@@ -33,9 +36,15 @@ final class WriteWindow {
     private static final class Group {
         long bytesUnderWay;
         long answeredNanos;
+        boolean answeredInFlood;
 
         /** Fades exponentially, so at a steady rate it is what is answered in {@link #WAIT_NANOS}. */
         double answeredBytes;
+
+        boolean isAnswering(long now) {
+            return answeredBytes > 0
+                    && now - answeredNanos < (answeredInFlood ? STOPPED_IN_FLOOD_NANOS : STOPPED_NANOS);
+        }
 
         double answeredLately(long now) {
             return answeredBytes * Math.exp((double) (answeredNanos - now) / WAIT_NANOS);
@@ -52,10 +61,12 @@ final class WriteWindow {
     private final Map<UUID, Group> groups = new HashMap<>();
     private int bulks;
     private long waryUntilNanos;
+    private long floodUntilNanos;
 
     WriteWindow(LongSupplier clock) {
         this.clock = clock;
         waryUntilNanos = clock.getAsLong();
+        floodUntilNanos = waryUntilNanos;
     }
 
     synchronized boolean admits() {
@@ -66,7 +77,7 @@ final class WriteWindow {
         long bytes = 0;
         boolean full = false;
         for (Group group : groups.values()) {
-            if (group.answeredBytes > 0 && now - group.answeredNanos < STOPPED_NANOS) {
+            if (group.isAnswering(now)) {
                 bytes += group.bytesUnderWay;
                 full |= group.bytesUnderWay > group.answeredLately(now);
             }
@@ -75,6 +86,7 @@ final class WriteWindow {
             return true;
         }
         waryUntilNanos = now + WARY_NANOS;
+        floodUntilNanos = waryUntilNanos;
         return false;
     }
 
@@ -108,6 +120,7 @@ final class WriteWindow {
             long now = clock.getAsLong();
             group.answeredBytes = group.answeredLately(now) + bytes;
             group.answeredNanos = now;
+            group.answeredInFlood = now - floodUntilNanos < 0;
             if (now - sentNanos > LATE_NANOS) {
                 waryUntilNanos = now + WARY_NANOS;
             }

@@ -101,6 +101,16 @@ class WriteFloodTest {
         assertThat(after.answeredWithin(Duration.ofMillis(100))).isEqualTo(HIGHEST_BULK_RATE);
     }
 
+    /** As when the leaders must flush before they apply more. */
+    @Test
+    void aStallInAFloodLetsNoMoreIn() {
+        offer(5 * HIGHEST_BULK_RATE, 5);
+        busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(4).toNanos());
+        Tally flood = offer(5 * HIGHEST_BULK_RATE, 10);
+        sim.run(Duration.ofSeconds(30));
+        assertThat(flood.answeredWithin(Duration.ofSeconds(6)) + flood.refused).isEqualTo(10 * 5 * HIGHEST_BULK_RATE);
+    }
+
     @Test
     void aBurstOnAnIdleNodeIsTakenWhole() {
         Tally burst = new Tally();
