@@ -50,7 +50,7 @@ public final class ClusterNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterNode.class);
 
     /** For handing over and checkpointing. What is not checkpointed by then is replayed from the log at the next start. */
-    private static final Duration TIME_TO_LEAVE = Duration.ofSeconds(8);
+    public static final Duration TIME_TO_LEAVE = Duration.ofSeconds(8);
 
     /** In the order of closing. */
     private final Deque<AutoCloseable> parts;

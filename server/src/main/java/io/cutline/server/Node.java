@@ -57,6 +57,10 @@ public final class Node implements AutoCloseable {
 
     private static final Duration TIME_TO_ANSWER = Duration.ofSeconds(5);
 
+    /** A {@link #close} that takes longer has hung. */
+    public static final Duration TIME_TO_CLOSE =
+            TIME_TO_ANSWER.plus(ClusterNode.TIME_TO_LEAVE).plusSeconds(2);
+
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");

@@ -1,7 +1,8 @@
 package io.cutline.view;
 
 import io.cutline.core.expr.Expr;
-import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -13,23 +14,35 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** A test cluster whose nodes also keep views. */
 final class ViewCluster extends TestCluster {
     private final Map<String, ViewEngine> engines = new TreeMap<>();
-    private final List<ChildPool> pools = new ArrayList<>();
+    final List<MemoryPool> pools = new ArrayList<>();
 
     ViewCluster(Path folder, EngineSettings settings, ViewSettings views) {
+        this(
+                folder,
+                settings,
+                () -> MemoryPool.withLimits(Map.of(MemoryUse.VIEWS, views.memoryBytes())),
+                views.owners(),
+                views.eager());
+    }
+
+    ViewCluster(Path folder, EngineSettings settings, Supplier<MemoryPool> pool, int owners, boolean eager) {
         super(folder, settings);
         for (String node : NODES) {
-            ViewSettings own = new ViewSettings(views.memoryBytes(), views.owners(), views.eager());
-            pools.add(own.pool());
+            pools.add(pool.get());
+            var own = new ViewSettings(pools.getLast().child(MemoryUse.VIEWS), owners, eager);
             engines.put(node, new ViewEngine(engine(node), join(node), own, _ -> {}, meters(node)));
         }
     }
 
     double viewBytes() {
-        return (double) pools.stream().mapToLong(ChildPool::usedBytes).sum();
+        return (double) pools.stream()
+                .mapToLong(pool -> pool.child(MemoryUse.VIEWS).usedBytes())
+                .sum();
     }
 
     /** Starts a query with the cache on. */

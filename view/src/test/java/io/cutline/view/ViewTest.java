@@ -9,6 +9,10 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
 import io.cutline.cut.Cut;
 import io.cutline.exec.Execution;
 import io.cutline.exec.Execution.Reuse;
@@ -25,6 +29,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -72,6 +77,28 @@ class ViewTest {
     @AfterEach
     void stop() {
         cluster.close();
+    }
+
+    @Test
+    void viewsGiveWayToQueriesAndComeBackAfterwards() throws IOException {
+        var settings = new NodeSettings(Map.of("cutline.node_query_memory", "100%"), 1 << 30, 1);
+        cluster = new ViewCluster(folder, TestCluster.SETTINGS, () -> MemoryPool.of(settings), 4, true);
+        create("suppliers", 100);
+        create("orders", 2000);
+        ask(COUNT);
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.BUILT);
+        put("orders", 7, "s80", 7);
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.PATCHED);
+
+        List<ChildPool> queries = cluster.pools.stream()
+                .map(pool -> pool.child(MemoryUse.QUERIES))
+                .toList();
+        queries.forEach(all -> await().until(() -> all.tryCharge(all.limitBytes())));
+        assertThat(cluster.viewBytes()).isZero();
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.NONE);
+
+        queries.forEach(all -> all.release(all.usedBytes()));
+        assertThat(ask(COUNT).reuse()).isEqualTo(Reuse.BUILT);
     }
 
     @Test

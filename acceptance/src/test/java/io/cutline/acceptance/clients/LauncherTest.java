@@ -66,6 +66,24 @@ class LauncherTest {
     }
 
     @Test
+    void aMistakenSettingStopsTheNodeAndAGoodOneIsShown() throws IOException {
+        cutline("cluster", "stop", dir).require();
+        assertThat(startWith("-Dcutline.querry_memory=1mb").output()).contains("no setting cutline.querry_memory");
+        assertThat(startWith("-Dcutline.query_memory=lots").output())
+                .contains("cutline.query_memory is 'lots', but must be a size");
+
+        startWith("-Dcutline.query_memory=64mb").require();
+        assertThat(rest.get("/_cat/settings").body())
+                .containsPattern("cutline.query_memory +67108864 +given")
+                .containsPattern("cutline.spill_above +50331648 +default");
+    }
+
+    private Program startWith(String flag) throws IOException {
+        String launcher = Program.HOME.resolve("bin/cutline").toString();
+        return Program.run(Map.of("CUTLINE_JAVA_OPTS", flag), launcher, "cluster", "start", dir);
+    }
+
+    @Test
     void aWipedNodeFoundsNothingUntilTheOperatorAsks() throws IOException {
         String http = "--http=" + cluster.node(0).http();
         assertThat(cutline("admin", "init", http).output()).contains("already belongs to cluster");

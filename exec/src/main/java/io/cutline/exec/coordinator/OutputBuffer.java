@@ -108,7 +108,9 @@ final class OutputBuffer {
     }
 
     private boolean hasRoom() {
-        return batches.size() < MOST_BATCHES && memory.used() <= MOST_BYTES && (readerIdle || spooled.isEmpty());
+        return batches.size() < MOST_BATCHES
+                && memory.used() <= MOST_BYTES
+                && (spooled.isEmpty() || (readerIdle && spool.hasRoom()));
     }
 
     private boolean offer(Charged batch) {
@@ -174,7 +176,7 @@ final class OutputBuffer {
 
     /** Writes with the lock free, so a reader that comes back meanwhile may take the very batch. Its copy is then left unused. */
     private void spoolBatches() {
-        while (readerIdle && spool.hasRoom()) {
+        while (readerIdle && spool.isWritable()) {
             Charged oldest;
             lock.lock();
             try {

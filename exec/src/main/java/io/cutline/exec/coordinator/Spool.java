@@ -22,6 +22,7 @@ final class Spool implements AutoCloseable {
     private final Spill spill;
     private SpillFile file;
     private boolean open;
+    private boolean diskFull;
     private long roomBytes;
 
     Spool(Spill spill) {
@@ -38,13 +39,18 @@ final class Spool implements AutoCloseable {
         open = true;
     }
 
+    /** Whether the query may make more rows for it. Those that it has made are written in any case. */
     boolean hasRoom() {
-        return roomBytes > 0;
+        return roomBytes > 0 && isWritable();
     }
 
-    /** Empty if the disk cannot take the rows. It then has no more room. */
+    boolean isWritable() {
+        return open && !diskFull;
+    }
+
+    /** Empty if the disk cannot take the rows. It is then no longer writable. */
     Optional<List<Block>> write(Batch rows) {
-        assert hasRoom();
+        assert isWritable();
         try {
             file = file == null ? spill.newFile() : file;
             SpillRun run = file.newRun();
@@ -57,7 +63,7 @@ final class Spool implements AutoCloseable {
             if (e.code() != ErrorCode.DISK_FULL) {
                 throw e;
             }
-            roomBytes = 0;
+            diskFull = true;
             return Optional.empty();
         }
     }
@@ -68,6 +74,6 @@ final class Spool implements AutoCloseable {
         spill.close();
         file = null;
         open = false;
-        roomBytes = 0;
+        diskFull = false;
     }
 }

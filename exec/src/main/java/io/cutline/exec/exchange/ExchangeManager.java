@@ -1,5 +1,8 @@
 package io.cutline.exec.exchange;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.IndexInfo;
@@ -12,10 +15,8 @@ import io.cutline.exec.task.ScanReply;
 import io.cutline.exec.task.ScanRequest;
 import io.cutline.plan.physical.ShardCursor;
 import io.cutline.plan.physical.Step;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -35,7 +36,8 @@ public final class ExchangeManager {
     final ShadowTraffic shadowTraffic;
     final Splits splits;
     final BiConsumer<String, QueueDelay> queueDelays;
-    private final SequencedMap<Integer, LatencyTracker> paces = new LinkedHashMap<>(16, 0.75f, true);
+    private final LoadingCache<Integer, LatencyTracker> paces =
+            CacheBuilder.newBuilder().maximumSize(SHAPES_KEPT).build(CacheLoader.from(LatencyTracker::new));
 
     /** @param queueDelays is told what each worker says of its queues */
     public ExchangeManager(
@@ -90,10 +92,7 @@ public final class ExchangeManager {
         return catalog.state().index(name).filter(index -> index.uuid().equals(uuid));
     }
 
-    synchronized LatencyTracker latency(int shape) {
-        if (paces.size() > SHAPES_KEPT) {
-            paces.pollFirstEntry();
-        }
-        return paces.computeIfAbsent(shape, _ -> new LatencyTracker());
+    LatencyTracker latency(int shape) {
+        return paces.getUnchecked(shape);
     }
 }

@@ -1,14 +1,14 @@
 package io.cutline.exec.exchange;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.plan.physical.ShardCursor;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.UUID;
 
 /** Divides one node's scans into splits: one for each group if those are few, or else one for each range of groups. Thread-safe. */
@@ -17,7 +17,8 @@ final class Splits {
 
     private final Branching branching;
     private final String self;
-    private final SequencedMap<UUID, Chain> chains = new LinkedHashMap<>(16, 0.75f, true);
+    private final Cache<UUID, Chain> chains =
+            CacheBuilder.newBuilder().maximumSize(CHAINS_KEPT).build();
 
     Splits(Branching branching, String self) {
         this.branching = branching;
@@ -66,13 +67,12 @@ final class Splits {
         return new Split(Split.Kind.RANGE, Split.cursorsOf(groups), ofRelays.homeShard(), ofRelays.nodes());
     }
 
-    private synchronized Chain chain(IndexInfo index) {
-        if (chains.size() > CHAINS_KEPT) {
-            chains.pollFirstEntry();
-        }
-        return chains.compute(
-                index.uuid(),
-                (_, known) ->
-                        known != null && known.groups().equals(index.groups()) ? known : Chain.of(index.groups()));
+    private Chain chain(IndexInfo index) {
+        return chains.asMap()
+                .compute(
+                        index.uuid(),
+                        (_, known) -> known != null && known.groups().equals(index.groups())
+                                ? known
+                                : Chain.of(index.groups()));
     }
 }

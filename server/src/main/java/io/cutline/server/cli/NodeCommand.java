@@ -28,8 +28,6 @@ import picocli.CommandLine.Option;
         description = "Runs one node in the foreground. A new cluster then needs `cutline admin init`, once.",
         sortOptions = false)
 final class NodeCommand implements Callable<Integer> {
-    private static final Duration MAX_SHUTDOWN = Duration.ofSeconds(15);
-
     @Option(names = "--name", required = true, description = "The node's name, unique in the cluster.")
     String name;
 
@@ -167,7 +165,7 @@ final class NodeCommand implements Callable<Integer> {
     private static void closeInTime(Node node) {
         CompletableFuture.runAsync(
                         node::close, Thread.ofPlatform().name("close").daemon()::start)
-                .completeOnTimeout(null, MAX_SHUTDOWN.toSeconds(), TimeUnit.SECONDS)
+                .completeOnTimeout(null, Node.TIME_TO_CLOSE.toSeconds(), TimeUnit.SECONDS)
                 .join();
     }
 }
