@@ -40,6 +40,7 @@ public enum Fault {
     RECREATE_PAUSED,
     RECREATE_SPLIT,
     HUNGRY_QUERY,
+    CHANGE_REPLICAS,
     QUERY_FLOOD,
     WRITE_FLOOD,
     WIPE_IN_FLOOD,
@@ -68,9 +69,9 @@ public enum Fault {
         };
     }
 
-    /** Two nodes can be cut off from a majority only among five. */
+    /** Two nodes can be cut off from a majority only among five, and replicas need nodes to go to. */
     public int fewestNodes() {
-        return this == RECREATE_SPLIT ? 5 : 3;
+        return this == RECREATE_SPLIT || this == CHANGE_REPLICAS ? 5 : 3;
     }
 
     Duration length() {

@@ -92,6 +92,9 @@ final class Stories {
             case RECREATE_PAUSED -> () -> recreateWhilePaused(victim);
             case RECREATE_SPLIT -> () -> recreateWithoutTwo(victim);
             case HUNGRY_QUERY -> () -> new HungryQueries(rig, notebook, length).sendTo(victim);
+            case CHANGE_REPLICAS ->
+                () -> new ReplicaChanges(cluster, notebook, random)
+                        .dealTo(victim, others(victim).getFirst());
             case QUERY_FLOOD -> overloads::floodWithQueries;
             case WRITE_FLOOD -> overloads::floodWithWrites;
             case WIPE_IN_FLOOD -> () -> overloads.wipeDuringFlood(victim, others(victim));
