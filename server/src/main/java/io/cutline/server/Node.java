@@ -69,7 +69,6 @@ public final class Node implements AutoCloseable {
     private final ClusterNode cluster;
     private final CutService cuts;
     private final QueryEngine engine;
-    private final ViewEngine views;
     private final SqlService sessions;
     private final WarmUp warmUp;
 
@@ -93,7 +92,7 @@ public final class Node implements AutoCloseable {
                 cluster.shardStore(),
                 config.data().resolve("spill"));
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), meters);
-        views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
+        var views = new ViewEngine(engine, host, ViewSettings.in(cluster.memory()), cuts::keep, meters);
         sessions = new SqlService(cluster.catalog(), cuts, views, queryThread, InstantSource.system());
         warmUp = new WarmUp(sessions, config.data().resolve("queries"));
     }
@@ -128,7 +127,6 @@ public final class Node implements AutoCloseable {
         ports.drain(TIME_TO_ANSWER);
         ports.close();
         warmUp.close();
-        views.close();
         engine.close();
         cutThread.close();
         cluster.close();

@@ -1,5 +1,6 @@
 package io.cutline.view;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -99,8 +100,7 @@ final class Changefeed {
         List<Delta> chain = chain(from, to, columns, missing);
         missing.forEach(delta -> fetch(delta, source));
         return chain.stream()
-                .map(delta -> delta.changes
-                        .join()
+                .map(delta -> CpuScheduler.await(delta.changes)
                         .columns(columns.stream().map(delta.columns::indexOf).toList()))
                 .toList();
     }

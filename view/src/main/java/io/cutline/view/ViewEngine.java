@@ -15,7 +15,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /** An engine that answers repeated queries from what their owners keep, and is the owner of some. */
-public final class ViewEngine implements Engine, AutoCloseable {
+public final class ViewEngine implements Engine {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(2);
 
     final QueryEngine plain;
@@ -69,10 +69,5 @@ public final class ViewEngine implements Engine, AutoCloseable {
     @Override
     public MemoryPool pool() {
         return plain.pool();
-    }
-
-    @Override
-    public void close() {
-        owner.close();
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.view;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
@@ -83,7 +84,7 @@ final class ViewEntry {
      */
     ViewRequest.Reply answer(ViewRequest repeat, CompletableFuture<ViewRequest.Reply> reply) {
         askedNanos = owner.clock.nanoTime();
-        if (!awaitTurn(repeat)) {
+        if (!CpuScheduler.waiting(() -> awaitTurn(repeat))) {
             return new ViewRequest.Declined("its answer is being built or patched for others");
         }
         long startNanos = owner.clock.nanoTime();
@@ -148,10 +149,9 @@ final class ViewEntry {
                 reply.complete(new ViewRequest.Declined("its answer is being built, for later repeats"));
             }
             Priority priority = reply.isDone() ? Priority.BACKGROUND : Priority.NORMAL;
-            MaterializedView view = CompletableFuture.supplyAsync(
-                            () -> new MaterializedView(plan, work, memory),
-                            owner.engine.cpu().executor(priority))
-                    .join();
+            MaterializedView view = CpuScheduler.await(CompletableFuture.supplyAsync(
+                    () -> new MaterializedView(plan, work, memory),
+                    owner.engine.cpu().executor(priority)));
             kept = new Kept(view, memory, repeat.query().cut().id(), numbers);
             credit = 0;
             return answered(work, Execution.Reuse.BUILT, "Kept: " + memory.used() + " bytes");

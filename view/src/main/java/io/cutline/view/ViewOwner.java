@@ -2,6 +2,8 @@ package io.cutline.view;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.cpu.Task;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.cut.Cut;
@@ -20,17 +22,11 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 
 /** The answers that this node keeps, and the changefeeds that they follow. Thread-safe. */
-final class ViewOwner implements AutoCloseable {
+final class ViewOwner {
     private static final int MOST_ENTRIES = 4096;
-    private static final int MOST_THREADS = 512;
 
     /** A node that becomes the owner of many queries at once builds their views a few at a time, as they are asked again. */
     private static final int MOST_BUILDS = 2;
@@ -50,19 +46,12 @@ final class ViewOwner implements AutoCloseable {
     private final Map<ByteBuffer, ViewEntry> entries = new ConcurrentHashMap<>();
     private final Map<Fragment.Target, Changefeed> changefeeds = new ConcurrentHashMap<>();
     private final Map<Execution.Reuse, Counter> answers = new EnumMap<>(Execution.Reuse.class);
-    private final ExecutorService threads = new ThreadPoolExecutor(
-            0,
-            MOST_THREADS,
-            1,
-            TimeUnit.MINUTES,
-            new SynchronousQueue<>(),
-            Thread.ofPlatform().name("view-", 0).daemon().factory());
 
     ViewOwner(QueryEngine engine, Scheduler clock, ViewSettings settings, MeterRegistry meters) {
         this.engine = engine;
         this.clock = clock;
         this.settings = settings;
-        builds = new Semaphore(settings.eager() ? MOST_THREADS : MOST_BUILDS);
+        builds = new Semaphore(settings.eager() ? Integer.MAX_VALUE : MOST_BUILDS);
         memory = Memory.of(settings.pool()).part();
         changefeedMemory = Memory.of(settings.pool()).part();
         settings.pool().addRevoker(this::revoke);
@@ -81,11 +70,7 @@ final class ViewOwner implements AutoCloseable {
                     () -> reply.complete(new ViewRequest.Declined("patching its answer takes longer than running it")));
             reply.whenComplete((_, _) -> limit.cancel());
         }
-        try {
-            threads.execute(() -> answer(repeat, reply));
-        } catch (RejectedExecutionException _) {
-            reply.complete(new ViewRequest.Declined("it is too busy"));
-        }
+        engine.cpu().start(new Task(Priority.NORMAL), () -> answer(repeat, reply));
         return reply;
     }
 
@@ -166,10 +151,5 @@ final class ViewOwner implements AutoCloseable {
                         && changefeed.getValue().askers() == 0);
         changefeedMemory.tryKeep(changefeedBytes());
         return needed;
-    }
-
-    @Override
-    public void close() {
-        threads.shutdown();
     }
 }

@@ -50,10 +50,4 @@ final class ViewCluster extends TestCluster {
         return engines.get(node)
                 .start(new Engine.Query(plan, params, indices(), cut, true, Engine.DynamicFilterMode.AUTO));
     }
-
-    @Override
-    public void close() {
-        engines.values().forEach(ViewEngine::close);
-        super.close();
-    }
 }
