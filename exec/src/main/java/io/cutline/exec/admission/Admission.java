@@ -26,8 +26,10 @@ public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);
-    private static final Duration LIGHT_DELAY = Duration.ofMillis(7);
-    private static final Duration HEAVY_DELAY = Duration.ofMillis(35);
+
+    /** A slice or two, so that no core runs dry, and no query shares its cores with many others. */
+    private static final double TARGET_DELAY_NANOS = Duration.ofMillis(7).toNanos();
+
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 2;
     private static final int SHAPES_KEPT = 4096;
@@ -184,15 +186,16 @@ public final class Admission {
                 } else if (lane == shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
                     run(ticket, longLane);
+                    // Those that follow it should not have to wait for its end to be known as long.
+                    costs.asMap().putIfAbsent(ticket.shape, new Cost(ticket.ranNanos, ticket.ranNanos));
                 }
             }
         }
         delays.note(self, ownDelay.get(), nowNanos);
         QueueDelay delay = delays.cluster(nowNanos);
-        double light = (double) delay.lightNanos() / LIGHT_DELAY.toNanos();
-        double heavy = waitingForMemory.getAsBoolean()
-                ? Double.POSITIVE_INFINITY
-                : (double) delay.heavyNanos() / HEAVY_DELAY.toNanos();
+        double light = delay.lightNanos() / TARGET_DELAY_NANOS;
+        double heavy =
+                waitingForMemory.getAsBoolean() ? Double.POSITIVE_INFINITY : delay.heavyNanos() / TARGET_DELAY_NANOS;
         shortLane.adjust(light, nowNanos, nowNanos - adjustedNanos);
         // A long query may well consist of light tasks.
         longLane.adjust(Math.max(light, heavy), nowNanos, nowNanos - adjustedNanos);

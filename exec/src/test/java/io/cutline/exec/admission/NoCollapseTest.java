@@ -86,6 +86,9 @@ class NoCollapseTest {
             assertThat(load.sent(0, 40, LIGHT::equals)).allMatch(Outcome::answered);
             assertThat(millisAt(0.99, load.sent(0, 40, LIGHT::equals))).isLessThan(150);
             assertThat(load.rate(20, 40, flood::contains)).isGreaterThan(0.8 * capacity(flood));
+            assertThat(millisAt(0.99, load.sent(0, 40, flood::contains)))
+                    .as("p99 of the flood, which is its wait at the door and a few times its own work")
+                    .isLessThan(2200 + 3.0 * cpuMillis);
         });
     }
 
