@@ -31,7 +31,7 @@ public final class Admission {
     private static final double TARGET_DELAY_NANOS = Duration.ofMillis(7).toNanos();
 
     private static final int LEAST_WINDOW = 8;
-    private static final int LEAST_LONG_WINDOW = 2;
+    private static final int LEAST_LONG_WINDOW = 4;
     private static final int SHAPES_KEPT = 4096;
 
     /** A new shape is taken to be short, as a new task is. */
@@ -113,9 +113,10 @@ public final class Admission {
 
     private void expire(Ticket ticket, Duration maxWait) {
         synchronized (this) {
-            if (!(ticket.state instanceof State.Waiting)) {
+            if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
+            waiting.queue().noteExpiry(now());
             leave(ticket, new State.Closed());
             refused++;
         }

@@ -2,6 +2,7 @@ package io.cutline.exec.admission;
 
 import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 
 /**
@@ -13,6 +14,7 @@ import java.util.SequencedSet;
 final class Lane {
     private static final double MOST_CREDIT_NANOS = 1e8;
     private static final double LONG_WAIT_NANOS = 2e9;
+    private static final int VERY_LONG = 256;
 
     final Window window;
     final SequencedSet<Ticket> running = new LinkedHashSet<>();
@@ -31,6 +33,7 @@ final class Lane {
         private final SequencedSet<Ticket> tickets = new LinkedHashSet<>();
         private long costNanos;
         private long admitted;
+        private OptionalLong expiredNanos = OptionalLong.empty();
 
         void add(Ticket ticket) {
             ticket.admittedBefore = admitted;
@@ -48,18 +51,23 @@ final class Lane {
             return tickets.isEmpty() ? 0 : nowNanos - tickets.getFirst().sinceNanos;
         }
 
+        void noteExpiry(long nowNanos) {
+            expiredNanos = OptionalLong.of(nowNanos);
+        }
+
         /**
-         * Whether one more would wait longer than this, at the pace that the queue has kept since its first ticket came. That
-         * ticket must have waited for half as long, or a burst or a short stall could be taken for an overload.
+         * Whether one more would wait longer than this, at the pace that the queue has kept since its first ticket came. The
+         * pace of a burst, a stall or a cold start says little of the next seconds. So it is believed only once a ticket has
+         * really waited in vain, or the queue is very long.
          */
         boolean wouldOutlast(long mostNanos, long nowNanos) {
-            if (tickets.isEmpty()) {
+            long waitedNanos = longestWait(nowNanos);
+            boolean expired = expiredNanos.isPresent() && nowNanos - expiredNanos.getAsLong() < mostNanos;
+            if (waitedNanos < mostNanos / 4 || tickets.isEmpty() || (!expired && tickets.size() < VERY_LONG)) {
                 return false;
             }
-            Ticket first = tickets.getFirst();
-            double waitedNanos = nowNanos - first.sinceNanos;
-            double nanosEach = waitedNanos / Math.max(1, admitted - first.admittedBefore);
-            return waitedNanos > mostNanos / 2.0 && tickets.size() * nanosEach > mostNanos;
+            double nanosEach = (double) waitedNanos / Math.max(1, admitted - tickets.getFirst().admittedBefore);
+            return tickets.size() * nanosEach > mostNanos;
         }
     }
 

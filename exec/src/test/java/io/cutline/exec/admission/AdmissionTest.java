@@ -59,11 +59,14 @@ class AdmissionTest {
         delay = FULL;
         List<Ticket> tickets = enter(100, Duration.ofMillis(200));
         sim.run(Duration.ofMillis(150));
-        assertThatThrownBy(() -> admission.enter(1, Duration.ofMillis(200)))
-                .hasMessageContaining("could not begin within cutline.max_queue_wait (200 ms)");
+        List<Ticket> later = enter(50, Duration.ofMillis(200));
         assertThat(tickets.getLast().admitted()).isNotDone();
         sim.run(Duration.ofMillis(60));
-        assertThat(tickets.getLast().admitted().exceptionNow()).hasMessageContaining("cutline.max_queue_wait");
-        assertThat(admission.waiting()).isZero();
+        assertThat(tickets.getLast().admitted().exceptionNow())
+                .hasMessageContaining("did not begin within cutline.max_queue_wait (200 ms)");
+        assertThat(admission.waiting()).isEqualTo(later.size());
+        assertThatThrownBy(() -> admission.enter(1, Duration.ofMillis(200)))
+                .as("at once, now that others have waited in vain")
+                .hasMessageContaining("could not begin within cutline.max_queue_wait (200 ms)");
     }
 }
