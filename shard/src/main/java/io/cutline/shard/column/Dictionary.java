@@ -82,7 +82,7 @@ public final class Dictionary {
             }
             guess(codes, from, to, fetched);
             for (int i = from; i < to; i++) {
-                if (codes[i] != NONE && !values.equalsAscii(codes[i], (String) wanted[i])) {
+                if (codes[i] != NONE && !values.equals(codes[i], (String) wanted[i])) {
                     codes[i] = find((String) wanted[i]);
                 }
             }
@@ -136,8 +136,7 @@ public final class Dictionary {
 
     private int find(String value) {
         int known = size;
-        return probe(
-                table, known, value.hashCode(), code -> values.equalsAscii(code, value) || value.equals(value(code)));
+        return probe(table, known, value.hashCode(), code -> values.equals(code, value));
     }
 
     /** The first code that has this hash's fingerprint and passes the test, if there is one. */

@@ -56,19 +56,11 @@ final class Utf8Values {
                 page(code), start(known, code), known[code], value.bytes, value.offset, value.offset + value.length);
     }
 
-    /** Whether the two are equal and have only ASCII. */
-    boolean equalsAscii(int code, String value) {
+    /** The string has no unpaired surrogate. Encoding it and comparing many bytes at once beats comparing its characters in turn. */
+    boolean equals(int code, String value) {
+        byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
         int[] known = ends;
-        int start = start(known, code);
-        if (known[code] - start != value.length()) {
-            return false;
-        }
-        byte[] page = page(code);
-        int difference = 0;
-        for (int i = 0; i < value.length(); i++) {
-            difference |= page[start + i] ^ value.charAt(i);
-        }
-        return difference == 0;
+        return Arrays.equals(page(code), start(known, code), known[code], utf8, 0, utf8.length);
     }
 
     /** Brings the values of some codes into the CPU's cache, with the misses overlapping. It passes over negative codes. */

@@ -1,6 +1,6 @@
 package io.cutline.shard.projection;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.lang.foreign.MemorySegment;
@@ -56,7 +56,7 @@ final class KeyRanges {
         int rows = 0;
         for (long entry = 1; entry <= places.count() * partitions; entry++) {
             int count = start(entry);
-            starts.setAtIndex(JAVA_INT, entry, rows);
+            starts.setAtIndex(JAVA_INT_UNALIGNED, entry, rows);
             rows += count;
         }
     }
@@ -64,7 +64,7 @@ final class KeyRanges {
     int position(long code, int group) {
         long next = places.placeOf(code) * partitions + partitionOf(group) + 1;
         int position = start(next);
-        starts.setAtIndex(JAVA_INT, next, position + 1);
+        starts.setAtIndex(JAVA_INT_UNALIGNED, next, position + 1);
         return position;
     }
 
@@ -90,10 +90,12 @@ final class KeyRanges {
     private boolean find(
             long[] keys, int fromPartition, int toPartition, Wanted wanted, int[] rows, IntPredicate take) {
         int[] bounds = new int[2 * Math.min(keys.length, KEYS_AT_ONCE)];
+        long[] entries = new long[bounds.length / 2];
         int count = 0;
         for (int first = 0; first < keys.length; first += KEYS_AT_ONCE) {
-            int found = fetchBounds(keys, first, fromPartition, toPartition, bounds);
-            for (int i = 0; i < found; i += 2) {
+            int found = findEntries(keys, first, fromPartition, entries);
+            fetchBounds(entries, found, toPartition - fromPartition, bounds);
+            for (int i = 0; i < 2 * found; i += 2) {
                 for (int row = bounds[i], end = bounds[i + 1]; row < end; row++) {
                     row = wanted == null ? row : wanted.next(row, end);
                     if (row == end) {
@@ -112,20 +114,28 @@ final class KeyRanges {
         return count == 0 || take.test(count);
     }
 
-    /** The look-ups have a loop of their own, so that their cache misses overlap. */
-    private int fetchBounds(long[] keys, int first, int fromPartition, int toPartition, int[] bounds) {
+    private int findEntries(long[] keys, int first, int partition, long[] entries) {
         int found = 0;
         for (int i = first; i < Math.min(keys.length, first + KEYS_AT_ONCE); i++) {
             long place = places.placeOf(keys[i]);
-            if (place >= 0) {
-                bounds[found++] = start(place * partitions + fromPartition);
-                bounds[found++] = start(place * partitions + toPartition);
-            }
+            entries[found] = place * partitions + partition;
+            found += place < 0 ? 0 : 1;
         }
         return found;
     }
 
+    /** In the shortest of loops, so that many cache misses overlap. The ends then lie beside what was fetched. */
+    private void fetchBounds(long[] entries, int count, int partitionsRead, int[] bounds) {
+        MemorySegment table = starts;
+        for (int i = 0; i < count; i++) {
+            bounds[2 * i] = table.get(JAVA_INT_UNALIGNED, entries[i] * Integer.BYTES);
+        }
+        for (int i = 0; i < count; i++) {
+            bounds[2 * i + 1] = table.get(JAVA_INT_UNALIGNED, (entries[i] + partitionsRead) * Integer.BYTES);
+        }
+    }
+
     private int start(long entry) {
-        return starts.getAtIndex(JAVA_INT, entry);
+        return starts.getAtIndex(JAVA_INT_UNALIGNED, entry);
     }
 }

@@ -1,6 +1,6 @@
 package io.cutline.shard.projection;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.cutline.shard.projection.NativeMemory.NoRoomException;
@@ -39,19 +39,19 @@ final class PackedRows {
     }
 
     void allocate(int rows, NativeMemory from) throws NoRoomException {
-        // A stamp must be aligned, or a reader could see half of it.
+        // A stamp must be aligned, or a reader could see half of it. That makes it needless to check at each access.
         rowBytes = stamped ? Character.BYTES * Math.ceilDiv(rowBits, Character.SIZE) : Math.ceilDiv(rowBits, Byte.SIZE);
         memory = from.allocate(rows * rowBytes + Long.BYTES);
     }
 
     /** 0 until it is set. */
     char stamp(int row) {
-        return memory.get(JAVA_CHAR, row * rowBytes);
+        return memory.get(JAVA_CHAR_UNALIGNED, row * rowBytes);
     }
 
     void setStamp(int row, char stamp) {
         assert stamped;
-        memory.set(JAVA_CHAR, row * rowBytes, stamp);
+        memory.set(JAVA_CHAR_UNALIGNED, row * rowBytes, stamp);
     }
 
     final class Field {
