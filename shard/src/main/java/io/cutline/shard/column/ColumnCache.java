@@ -23,7 +23,7 @@ public final class ColumnCache {
     private static final int TICKS_UNTIL_IDLE = 3600;
     private static final int SMALL_DICTIONARY = 1024;
 
-    /** While columns take less than one part in this many of the budget, even those that projections replace are kept, to fall back on. */
+    /** Until columns take more than one part in this many of the budget, even those that projections replace are kept, to fall back on. */
     private static final int SPARE_SHARE = 4;
 
     private final ChildPool heap;
@@ -40,6 +40,9 @@ public final class ColumnCache {
 
     /** Dictionaries grow a word at a time, and the pool is told in {@link #trimFrom}, under {@link #trimming}. */
     private long recordedDictionaryBytes;
+
+    /** Whether columns have ever outgrown {@link #SPARE_SHARE}. For the thread that sweeps. */
+    private boolean crowded;
 
     private record FieldName(UUID index, Column column) {}
 
@@ -182,7 +185,7 @@ public final class ColumnCache {
     private void sweep() {
         Map<SharedField, List<CachedColumn>> byField =
                 columns.stream().collect(Collectors.groupingBy(CachedColumn::field));
-        boolean crowded = columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
+        crowded |= columnBytes.get() + offHeapBytes() > budgetBytes / SPARE_SHARE;
         long lastSweep = tick() - TICKS_BETWEEN_SWEEPS;
         fields.forEach((name, field) -> {
             List<CachedColumn> cached = byField.getOrDefault(field, List.of());
