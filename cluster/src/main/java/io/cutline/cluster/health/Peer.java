@@ -254,7 +254,7 @@ public final class Peer {
 
     /** To notice a failure much sooner than requests are served anyway would gain little. */
     private long gapNanos() {
-        return Math.clamp(2 * (long) queue.nanos(clock.nanoTime()), LEAST_GAP_NANOS, MOST_GAP_NANOS);
+        return Math.clamp(4 * (long) queue.nanos(clock.nanoTime()), LEAST_GAP_NANOS, MOST_GAP_NANOS);
     }
 
     private long promptNanos() {

@@ -348,7 +348,12 @@ public final class Exchange<P> implements AutoCloseable {
 
     /** Fails the exchange if any node would have failed alike. Otherwise the attempt's splits go elsewhere. */
     private void failOver(Attempt attempt, CutlineException error) {
-        attempt.abandon();
+        if (error instanceof NoReply) {
+            attempt.abandon();
+        } else {
+            // A node that has said that it failed holds nothing, and need not be told to drop it.
+            attempt.close();
+        }
         boolean passing = switch (error.code()) {
             case OVERLOADED, CANCELLED -> true;
             case UNAVAILABLE, INTERNAL -> false;

@@ -74,6 +74,7 @@ class OverloadTest {
     void refusalsAreNotAnsweredWithAStormOfRetries() {
         Counts counts = measure(128, SHORT);
         assertThat(counts.retries).isPositive().isLessThan(counts.requests / 2);
+        assertThat(counts.otherCalls).isLessThan(counts.requests / 10);
     }
 
     @Test
