@@ -58,6 +58,8 @@ final class JoinTasks {
         private final Pipeline.Shards shards;
         private final List<String> nodes;
         private final long mostBytes;
+        /** How often a chunk came from a later node than the first, which may not even have been asked. */
+        private int movedChunks;
 
         Assignment(String name, PartitionedJoin join, Pipeline.Shards shards, List<String> nodes, long mostBytes) {
             this.name = name;
@@ -167,16 +169,17 @@ final class JoinTasks {
                 }
             }
         } finally {
-            all.forEach(task -> close(task.exchange));
+            all.forEach(this::close);
         }
     }
 
-    private void close(Exchange<?> exchange) {
-        exchange.close();
-        Traffic traffic = exchange.traffic();
-        coordinator.retries().increment((double) traffic.retries());
+    private void close(Running task) {
+        task.exchange.close();
+        Traffic traffic = task.exchange.traffic();
+        long retries = Math.max(traffic.retries(), task.assignment.movedChunks);
+        coordinator.retries().increment((double) retries);
         coordinator.hedges().increment((double) traffic.hedges());
-        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, traffic.retries(), traffic.hedges()));
+        stats = stats.plus(new Execution.Stats(0, Map.of(), 0, 0, retries, traffic.hedges()));
     }
 
     private static void feed(JoinTask.Reply reply, Context context, Branch sink) {
@@ -228,6 +231,7 @@ final class JoinTasks {
         JoinTask.Reply reply = chunk.reply();
         stats = stats.plus(reply.stats()).plus(new Execution.Stats(0, Map.of(), reply.bytes(), 0, 0, 0));
         List<String> tried = assignment.nodes.subList(0, assignment.nodes.indexOf(chunk.node()) + 1);
+        assignment.movedChunks += tried.size() - 1;
         explain(assignment.name + ", on " + String.join(", then ", tried) + ":", reply.analysis());
     }
 
