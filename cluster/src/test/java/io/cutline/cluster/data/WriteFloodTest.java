@@ -111,6 +111,23 @@ class WriteFloodTest {
         assertThat(flood.answeredWithin(Duration.ofSeconds(6)) + flood.refused).isEqualTo(10 * 5 * HIGHEST_BULK_RATE);
     }
 
+    /** Taking a flood in can leave the leaders no time to answer, so that no answer is late until it is too late. */
+    @Test
+    void aFloodThatSilencesTheLeadersFromItsStartIsStillHeldOff() {
+        offer(HIGHEST_BULK_RATE / 2, 2);
+        busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(3).toNanos());
+        Tally flood = offer(5 * HIGHEST_BULK_RATE, 10);
+        sim.run(Duration.ofSeconds(30));
+        assertThat(flood.answeredWithin(Duration.ofSeconds(5)) + flood.refused).isEqualTo(10 * 5 * HIGHEST_BULK_RATE);
+    }
+
+    @Test
+    void aFailoverAtAnOrdinaryRateGetsNothingRefusedWhileItLasts() {
+        offer(HIGHEST_BULK_RATE / 2, 3);
+        busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(2).toNanos());
+        assertThat(offer(HIGHEST_BULK_RATE / 2, 2).refused).isZero();
+    }
+
     @Test
     void aBurstOnAnIdleNodeIsTakenWhole() {
         Tally burst = new Tally();

@@ -44,9 +44,10 @@ public final class BulkEndpoint {
     private Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        if (request.body().length > LIGHT_BYTES) {
-            BulkParser.firstIndex(request.body(), request.segment("index")).ifPresent(documents::requireRoom);
-        }
+        Optional<String> judgedBy = request.body().length > LIGHT_BYTES
+                ? BulkParser.firstIndex(request.body(), request.segment("index"))
+                : Optional.empty();
+        judgedBy.ifPresent(documents::requireRoom);
         List<BulkItem> items = BulkParser.parse(request.body(), request.segment("index"), request.memory());
         Map<String, Part> parts = new LinkedHashMap<>();
         boolean anyInvalid = false;
@@ -57,6 +58,8 @@ public final class BulkEndpoint {
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
+        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
+        judgedBy.ifPresent(documents::requireRoom);
         parts.forEach((name, part) -> part.send(name, request.caller()));
         parts.values().forEach(part -> part.results.join());
         if (refresh) {
