@@ -16,6 +16,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -29,6 +31,10 @@ public final class Loader {
 
     private static final int BULK_SIZE = 5_000;
     private static final int BULKS_PER_NODE = 3;
+
+    /** One by one, 64 nodes took a minute. All at once, a thousand would be an overload. */
+    private static final int NODES_ASKED_AT_ONCE = 8;
+
     private static final int TOO_MANY_REQUESTS = 429;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Duration BACK_OFF = Duration.ofMillis(100);
@@ -90,11 +96,13 @@ public final class Loader {
         String query = data.profile().tables().stream()
                 .map(table -> "SELECT count(*) FROM " + table.index())
                 .collect(Collectors.joining(" UNION ALL "));
-        for (Node node : router.nodes()) {
-            node.rest()
-                    .post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
-                    .require();
-        }
+        String request = Json.write(Map.of("query", query, "freshness", "latest"));
+        Queue<Node> unasked = new ConcurrentLinkedQueue<>(router.nodes());
+        Threads.runAll(Collections.nCopies(NODES_ASKED_AT_ONCE, () -> {
+            for (Node node = unasked.poll(); node != null; node = unasked.poll()) {
+                node.rest().post("/_sql", request).require();
+            }
+        }));
     }
 
     private void create(Table table, int replicas) {
