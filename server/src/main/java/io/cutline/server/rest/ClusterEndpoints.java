@@ -85,7 +85,12 @@ public final class ClusterEndpoints {
                 .put("timed_out", timedOut)
                 .put("joined", health.state().nodes().containsKey(nodeName))
                 .put("number_of_nodes", health.answering().size())
-                .put("number_of_data_nodes", health.answering().size())
+                .put(
+                        "number_of_data_nodes",
+                        health.state().nodes().values().stream()
+                                .filter(node -> node.traits().holdsData()
+                                        && health.answering().contains(node.name()))
+                                .count())
                 .put("discovered_master", health.metadataLeader().isPresent())
                 .put("discovered_cluster_manager", health.metadataLeader().isPresent())
                 .put(
