@@ -56,7 +56,9 @@ for a voter. This is the one way in which a learner can cost the voters anything
 
 The recovery simulation has learners in two new stories. In one the voters stay, and any disk may be emptied or put back so long as one voter keeps the committed log. At its end the
 learners are stopped and all the voters restarted, and they must recover alone. In the other, learners come and go and are promoted, and voters that leave keep their files as learners. So a voter
-may return with a learner's old disk, and a learner with a voter's. Two planted bugs, a learner that is counted for a commit and one that answers at once, are caught within four seeds.
+may return with a learner's old disk, and a learner with a voter's. Two planted bugs, a learner that is counted for a commit and one that answers at once, are caught within four seeds. The real rules pass 5,000 seeds of each story.
 The model stands in for Ratis and for `LearnerFeed`, which have their own stories in `LearnerTest` and `LearnersTest`.
+
+With the checks for lost entries, for an intact voter, for a later term and for a disk from a time alone taken out, the story of each fails.
 
 The planner's random histories found one mistake. A learner used to stay until a replacement was found, as a voter does, so a node could never be drained of an index that had a replica on every node.

@@ -37,6 +37,7 @@ overall one. That is why planning ends. `PlannerTest` runs random histories of n
 locally even: no leader has two groups more than one of its followers. Balance counts groups and ignores their bytes.
 
 Since then the ring has become the same for all indices, and has learned of zones: see [control-plane.md](control-plane.md#placement).
+Later still it was cut into [sets of three](replica-sets.md).
 
 ## When a copy may start empty
 

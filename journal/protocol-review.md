@@ -154,6 +154,7 @@ Still open from this reading:
 - In a cluster of over 16, the search for a way to a leader that reaches one of many fellows goes four at a time. It was not run.
 - A fence takes a group's smallest quorum from its members and its target. A target of one node that was given up may have left
   one voter, which is its own quorum. Today only draining a cluster down to one node gives such a target. It was not run.
+  (Lowering `number_of_replicas` now gives one too, and [that target is never given up](learners.md#what-it-touched).)
 
 ## Open
 
