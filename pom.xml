@@ -274,6 +274,9 @@
           <configuration>
             <argLine>-Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <environmentVariables>
+              <CUTLINE_NO_TRAINING>1</CUTLINE_NO_TRAINING>
+            </environmentVariables>
             <systemPropertyVariables>
               <cutline.home>${maven.multiModuleProjectDirectory}</cutline.home>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>

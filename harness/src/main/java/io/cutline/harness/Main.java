@@ -3,6 +3,7 @@ package io.cutline.harness;
 import io.cutline.harness.bench.BenchCommand;
 import io.cutline.harness.check.CheckCommand;
 import io.cutline.harness.demo.DemoCommand;
+import io.cutline.harness.train.TrainCommand;
 import io.cutline.harness.workload.Share;
 import io.cutline.tools.util.Commands;
 import picocli.CommandLine;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
         scope = CommandLine.ScopeType.INHERIT,
         showDefaultValues = true,
         sortOptions = false,
-        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class})
+        subcommands = {BenchCommand.class, CheckCommand.class, DemoCommand.class, TrainCommand.class})
 public final class Main {
     @Option(
             names = {"-h", "--help"},

@@ -49,7 +49,6 @@ final class WarmUp implements AutoCloseable {
     void run(ClusterNode cluster, List<String> seeds) {
         recent.adopt(takeSaved());
         cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
-        Thread.ofPlatform().name("warm-up").daemon().start(sql::warmUp);
         seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
             "  restore  Creates indices from a backup, and checks them.",
             "  bench    Runs the benchmark.",
             "  check    Checks the promises while nodes fail.",
-            "  build    Builds now, and not at the next command.",
+            "  build    Builds now, and trains the JVM, so that nodes are fast from their first query.",
             "  archive  Builds build/cutline.tar.gz, which runs wherever there is a JDK."
         })
 public final class Main {

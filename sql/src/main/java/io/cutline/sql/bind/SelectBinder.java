@@ -132,6 +132,7 @@ final class SelectBinder {
             return;
         }
         boolean namesInput = term instanceof Term.Name name
+                && name.parts().size() == 1
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
                         .isPresent();
         Expr key = (namesInput ? Optional.<Integer>empty() : selected(term, "GROUP BY"))

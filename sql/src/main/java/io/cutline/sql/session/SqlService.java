@@ -1,13 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.access.Caller;
-import io.cutline.core.data.FieldType;
-import io.cutline.core.data.Mapping;
-import io.cutline.core.expr.value.Zone;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.settings.NodeSetting;
@@ -15,13 +9,9 @@ import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
-import io.cutline.sql.catalog.BaseTables;
-import io.cutline.sql.parse.Lexer;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
 public final class SqlService implements Sessions {
@@ -50,15 +40,6 @@ public final class SqlService implements Sessions {
                     other);
         }
     }
-
-    /** A few rounds load the planner, and the rest get it compiled, for which a single core has no time while it starts. */
-    private static final int WARM_UP_ROUNDS = Runtime.getRuntime().availableProcessors() > 1 ? 100 : 3;
-
-    /** Between them they reach most of the planner. */
-    private static final List<String> WARM_UP_QUERIES = List.of(
-            "SELECT a._id, b.k FROM t a, t b WHERE a.k = b.k AND b.x >= 1.5 AND a.n = 1 ORDER BY a.at DESC, 1 LIMIT 5",
-            "SELECT b.k, count(*), sum(a.n) FROM t a LEFT JOIN t b USING (n) WHERE a.at > '2020-01-01' GROUP BY 1 HAVING b.k > ''",
-            "SELECT (SELECT max(x) FROM t WHERE n = a.n) FROM t a WHERE k NOT IN (SELECT k FROM t) UNION SELECT 1 ORDER BY 1");
 
     private final Host host;
 
@@ -102,20 +83,5 @@ public final class SqlService implements Sessions {
                 new Activity(host.scheduler()::nanoTime),
                 host.caller());
         return new QueryReplay(unnoted, host.recent().samples(), limit).run();
-    }
-
-    /** Plans some queries over an imaginary index, so that no client waits for the planner to load. */
-    public void warmUp() {
-        Mapping mapping = new Mapping(List.of(
-                new Mapping.Field("k", FieldType.KEYWORD),
-                new Mapping.Field("n", FieldType.LONG),
-                new Mapping.Field("x", FieldType.DOUBLE),
-                new Mapping.Field("at", FieldType.DATE)));
-        IndexInfo index = new IndexInfo("t", new UUID(0, 0), 0, true, IndexSettings.DEFAULT, mapping, List.of());
-        ClusterState state = new ClusterState(0, Map.of(), Map.of(index.name(), index));
-        for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-            WARM_UP_QUERIES.forEach(query ->
-                    Compiled.of(Lexer.statements(query).getFirst(), List.of(), Zone.UTC, state, BaseTables.NONE));
-        }
     }
 }

@@ -398,7 +398,6 @@ class SessionTest {
 
     @Test
     void onlyExplainAnalyzeRunsTheQuery() {
-        service.warmUp();
         assertThat(run("EXPLAIN " + QUERY + "; EXPLAIN (ANALYZE, COSTS off) " + QUERY))
                 .containsExactly("explanation", "analysis");
         assertThat(node.queries).hasSize(1);
