@@ -397,6 +397,12 @@ class SessionTest {
     }
 
     @Test
+    void groupByTakesAQualifiedNameWhoseTableIsCalledLikeTwoColumns() {
+        run("SELECT domain.status FROM orders domain, suppliers GROUP BY domain.status");
+        assertThat(node.queries).hasSize(1);
+    }
+
+    @Test
     void onlyExplainAnalyzeRunsTheQuery() {
         assertThat(run("EXPLAIN " + QUERY + "; EXPLAIN (ANALYZE, COSTS off) " + QUERY))
                 .containsExactly("explanation", "analysis");
