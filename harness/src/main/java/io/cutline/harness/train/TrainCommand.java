@@ -19,7 +19,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Works a throwaway cluster until its hot code is compiled, and keeps what one node's JVM recorded. */
@@ -31,13 +30,11 @@ public final class TrainCommand implements Callable<Integer> {
     private static final int CLIENTS = 6;
     private static final int STATEMENTS = 120;
     private static final int LOAD_BULK = 2_000;
+    private static final Duration QUERIED_FOR = Duration.ofSeconds(25);
     private static final Duration BULK_PAUSE = Duration.ofMillis(25);
 
     @Parameters(paramLabel = "DIR", description = "An empty folder, for the cluster and for `recording`.")
     Path folder;
-
-    @Option(names = "--seconds", paramLabel = "N", description = "For how long it is queried.")
-    int seconds = 25;
 
     @Override
     public Integer call() throws IOException {
@@ -52,7 +49,7 @@ public final class TrainCommand implements Callable<Integer> {
             List<RandomQuery> queries = Stream.generate(() -> new RandomQuery(random))
                     .limit(STATEMENTS)
                     .toList();
-            long endNanos = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
+            long endNanos = System.nanoTime() + QUERIED_FOR.toNanos();
             Threads.runAll(IntStream.range(0, NODES + CLIENTS)
                     .<Runnable>mapToObj(client -> client < NODES
                             ? () -> write(cluster, client, endNanos)
