@@ -133,3 +133,4 @@ rewound to before any projection was built. We had assumed that it covered them.
 
 [light-joins.md](light-joins.md) goes on from here. Among other things, it reverses "by group and not by node".
 [top-k.md](top-k.md) and [real-size.md](real-size.md) take up `latest` and memory.
+[node-projection.md](node-projection.md) makes it one for a node at any size, off the heap.
