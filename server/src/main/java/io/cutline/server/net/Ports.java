@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +28,19 @@ import java.util.concurrent.TimeUnit;
 /** The ports that clients connect to. Their threads are apart from the transport's, so that clients cannot delay Raft. */
 public final class Ports implements AutoCloseable {
     private static final int MAX_CLIENTS_PER_PORT = 8192;
+    private static final int STARTERS = 4;
 
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4),
             new DefaultThreadFactory("client-io", true),
             NioIoHandler.newFactory());
+
+    /**
+     * Starting a platform thread waits until it has run, which on a busy node takes tens of milliseconds. An event loop that did so
+     * would hold up its other connections, whose clients would open yet more.
+     */
+    private final ExecutorService starters = Executors.newFixedThreadPool(
+            STARTERS, Thread.ofPlatform().name("client-starter-", 0).daemon().factory());
 
     private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final Map<Client, CompletableFuture<Void>> clients = new ConcurrentHashMap<>();
@@ -55,15 +65,15 @@ public final class Ports implements AutoCloseable {
                         Client client = new Client(channel);
                         CompletableFuture<Void> left = new CompletableFuture<>();
                         clients.put(client, left);
-                        threads.newThread(() -> {
-                                    try {
-                                        client.serve(protocol);
-                                    } finally {
-                                        clients.remove(client);
-                                        left.complete(null);
-                                    }
-                                })
-                                .start();
+                        Thread thread = threads.newThread(() -> {
+                            try {
+                                client.serve(protocol);
+                            } finally {
+                                clients.remove(client);
+                                left.complete(null);
+                            }
+                        });
+                        starters.execute(thread::start);
                     }
                 })
                 .bind(address)
@@ -94,5 +104,6 @@ public final class Ports implements AutoCloseable {
     @Override
     public void close() {
         loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
+        starters.shutdown();
     }
 }

@@ -11,10 +11,55 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class PortsTest {
     private static final InetAddress HERE = InetAddress.getLoopbackAddress();
+
+    @Test
+    void threadsThatAreSlowToStartHoldUpNoOtherConnection() throws IOException {
+        CompletableFuture<Void> mayStart = new CompletableFuture<>();
+        Semaphore made = new Semaphore(0);
+        AtomicBoolean first = new AtomicBoolean(true);
+        ThreadFactory slowButTheFirst = task -> {
+            boolean prompt = first.getAndSet(false);
+            made.release();
+            return new Thread(task) {
+                @Override
+                public void start() {
+                    if (!prompt) {
+                        mayStart.join();
+                    }
+                    super.start();
+                }
+            };
+        };
+        Protocol echo = client -> {
+            while (true) {
+                client.send(client.receive(Client.FOREVER));
+            }
+        };
+        try (Ports ports = new Ports()) {
+            int port = ports.listen(new InetSocketAddress(HERE, 0), echo, slowButTheFirst);
+            try (Socket early = new Socket(HERE, port)) {
+                early.setSoTimeout(20_000);
+                early.getOutputStream().write(1);
+                assertThat(early.getInputStream().read()).isEqualTo(1);
+                // Enough to reach every event loop.
+                for (int i = 0; i < 4; i++) {
+                    new Socket(HERE, port).close();
+                }
+                assertThat(CompletableFuture.runAsync(() -> made.acquireUninterruptibly(5), Thread::startVirtualThread))
+                        .succeedsWithin(Duration.ofSeconds(20));
+                early.getOutputStream().write(2);
+                assertThat(early.getInputStream().read()).isEqualTo(2);
+            } finally {
+                mayStart.complete(null);
+            }
+        }
+    }
 
     @Test
     void drainingAnswersWhatHasArrivedAndEndsIdleConnections() throws IOException {
