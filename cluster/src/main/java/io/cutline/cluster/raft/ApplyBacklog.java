@@ -2,6 +2,7 @@ package io.cutline.cluster.raft;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a leader has sent to one follower, and the follower has yet to apply. A follower can log entries far faster than it applies
@@ -10,6 +11,9 @@ import java.util.Deque;
 final class ApplyBacklog {
     /** Enough to keep the follower busy between two heartbeats. */
     static final long MOST_BYTES = 4 << 20;
+
+    /** With no other follower in reach, every write waits for this one's log, and should not wait for its shards as well. */
+    private static final long MOST_BYTES_ALONE = 64 << 20;
 
     private record Sent(long lastIndex, long bytes) {}
 
@@ -36,7 +40,9 @@ final class ApplyBacklog {
      * Whether to send no entries for now. Only while the follower has committed ones to get on with: entries that are not
      * committed may need later ones before they can be.
      */
-    boolean isFull(long commitIndex) {
-        return bytes > MOST_BYTES && unapplied.getFirst().lastIndex() <= commitIndex;
+    boolean isFull(long commitIndex, BooleanSupplier alone) {
+        return bytes > MOST_BYTES
+                && (bytes > MOST_BYTES_ALONE || !alone.getAsBoolean())
+                && unapplied.getFirst().lastIndex() <= commitIndex;
     }
 }

@@ -45,6 +45,7 @@ final class Replicator extends LogAppenderBase {
     private final SnapshotSender snapshots;
     private final FollowerInfo follower;
     private final ReplicationLimit replicationLimit;
+    private final Collection<Replicator> siblings;
     private final ApplyBacklog backlog = new ApplyBacklog();
     private final String node;
     private final long term;
@@ -64,6 +65,7 @@ final class Replicator extends LogAppenderBase {
         super(division, leader, follower);
         this.wiring = wiring;
         this.snapshots = snapshots;
+        this.siblings = siblings;
         this.follower = follower;
         node = follower.getId().toString();
         replicationLimit = new ReplicationLimit(division, node, siblings);
@@ -119,7 +121,7 @@ final class Replicator extends LogAppenderBase {
         long next = Math.min(follower.getNextIndex(), getRaftLog().getNextIndex());
         // A learner gets only what is committed, so it never has a better log than the voters.
         long end = feedsLearner() ? getRaftLog().getLastCommittedIndex() + 1 : replicationLimit.end();
-        boolean behind = backlog.isFull(toldCommit);
+        boolean behind = backlog.isFull(toldCommit, this::isOnlyFollowerInTouch);
         long waitMillis = behind
                 ? BACKLOG_POLL_MILLIS - follower.getLastRpcSendTime().elapsedTimeMs()
                 : next < end ? 0 : millisUntilHeartbeat();
@@ -144,6 +146,12 @@ final class Replicator extends LogAppenderBase {
             return COMMIT_LINGER_MILLIS;
         }
         return next < getRaftLog().getNextIndex() ? 1 : Long.MAX_VALUE;
+    }
+
+    private boolean isOnlyFollowerInTouch() {
+        Duration lately = wiring.settings().heartbeat().multipliedBy(3);
+        return siblings.stream()
+                .noneMatch(other -> !other.node.equals(node) && other.isCurrent() && other.isInTouch(lately));
     }
 
     private long millisUntilHeartbeat() {

@@ -85,6 +85,22 @@ class ReplicationTest {
     }
 
     @Test
+    void aFollowerThatTheQuorumNeedsIsSentMoreThanItHasApplied() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.leader("a");
+            group.stop("b");
+            ListMachine stuck = group.node("c").machine;
+            synchronized (stuck) {
+                for (int i = 0; i < 12; i++) {
+                    assertThat(group.tryWrite(1 << 20)).isTrue();
+                }
+            }
+            group.assertWhole();
+        }
+    }
+
+    @Test
     void anEntryForAnotherTermOrToAFollowerIsRefused() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             Node leader = group.leader("a");
