@@ -24,6 +24,10 @@ import java.util.function.Supplier;
  */
 public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** A query of this much CPU is long however fast it ran, or it would change lanes each time its window made it fast. */
+    private static final long LONG_CPU_NANOS = Duration.ofMillis(200).toNanos();
+
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);
 
@@ -41,6 +45,7 @@ public final class Admission {
     private static final int MANY_LONG_QUERIES = 64;
 
     private final String self;
+    private final int cores;
     private final Scheduler clock;
     private final Supplier<QueueDelay> ownDelay;
     private final BooleanSupplier waitingForMemory;
@@ -57,12 +62,13 @@ public final class Admission {
     public Admission(
             String self, int cores, Scheduler clock, Supplier<QueueDelay> ownDelay, BooleanSupplier waitingForMemory) {
         this.self = self;
+        this.cores = cores;
         this.clock = clock;
         this.ownDelay = ownDelay;
         this.waitingForMemory = waitingForMemory;
         int least = Math.max(LEAST_WINDOW, cores);
-        shortLane = new Lane(new Window(least, 8 * least));
-        longLane = new Lane(new Window(Math.max(LEAST_LONG_WINDOW, cores / 2), 2 * least));
+        shortLane = new Lane(new Window(8 * least));
+        longLane = new Lane(new Window(2 * least));
         adjustedNanos = now();
     }
 
@@ -80,7 +86,7 @@ public final class Admission {
         admitWaiting();
         synchronized (this) {
             Optional<Cost> known = Optional.ofNullable(costs.getIfPresent(shape));
-            boolean isLong = known.map(cost -> cost.ranNanos() > LONG_NANOS)
+            boolean isLong = known.map(cost -> cost.ranNanos() > LONG_NANOS || cost.cpuNanos() > LONG_CPU_NANOS)
                     .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
             Lane lane = isLong ? longLane : shortLane;
             Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN).cpuNanos(), now());
@@ -187,19 +193,31 @@ public final class Admission {
                 } else if (lane == shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
                     run(ticket, longLane);
-                    // Those that follow it should not have to wait for its end to be known as long.
-                    costs.asMap().putIfAbsent(ticket.shape, new Cost(ticket.ranNanos, ticket.ranNanos));
+                    // Those that follow should not have to wait for its end. It is taken to be half way.
+                    costs.asMap()
+                            .merge(ticket.shape, new Cost(2 * ticket.ranNanos, ticket.expectedNanos), Cost::towards);
                 }
             }
         }
-        delays.note(self, ownDelay.get(), nowNanos);
-        QueueDelay delay = delays.cluster(nowNanos);
-        double light = delay.lightNanos() / TARGET_DELAY_NANOS;
-        double heavy =
-                waitingForMemory.getAsBoolean() ? Double.POSITIVE_INFINITY : delay.heavyNanos() / TARGET_DELAY_NANOS;
-        shortLane.adjust(light, nowNanos, nowNanos - adjustedNanos);
-        // A long query may well consist of light tasks.
-        longLane.adjust(Math.max(light, heavy), nowNanos, nowNanos - adjustedNanos);
+        QueueDelay own = ownDelay.get();
+        delays.note(self, own, nowNanos);
+        QueueDelay cluster = delays.cluster(nowNanos);
+        shortLane.adjust(
+                cluster.lightNanos() / TARGET_DELAY_NANOS,
+                Math.max(LEAST_WINDOW, cores),
+                nowNanos,
+                nowNanos - adjustedNanos);
+        // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
+        // worst.
+        double load = waitingForMemory.getAsBoolean()
+                ? Double.POSITIVE_INFINITY
+                : Math.max(cluster.longestNanos(), own.longestNanos()) / TARGET_DELAY_NANOS;
+        // While short queries wait, long ones may come down to one at a time.
+        longLane.adjust(
+                load,
+                shortLane.waiting() > 0 ? 1 : Math.max(LEAST_LONG_WINDOW, cores / 2),
+                nowNanos,
+                nowNanos - adjustedNanos);
         adjustedNanos = nowNanos;
     }
 

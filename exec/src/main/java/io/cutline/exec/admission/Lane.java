@@ -75,9 +75,9 @@ final class Lane {
      * All coordinators hear much the same delays, so nothing else would share the workers fairly among them. The one whose
      * queries have waited longest puts up with up to twice the target, and so takes room from the others.
      */
-    void adjust(double load, long nowNanos, long elapsedNanos) {
+    void adjust(double load, int least, long nowNanos, long elapsedNanos) {
         long waitedNanos = Math.max(ordinary.longestWait(nowNanos), light.longestWait(nowNanos));
-        window.adjust(load / (1 + Math.min(1, waitedNanos / LONG_WAIT_NANOS)), running.size(), elapsedNanos);
+        window.adjust(load / (1 + Math.min(1, waitedNanos / LONG_WAIT_NANOS)), least, running.size(), elapsedNanos);
     }
 
     boolean hasRoom() {

@@ -16,19 +16,17 @@ final class Window {
     /** No client port takes more connections. */
     private static final int MOST = 8192;
 
-    private final int least;
     private final int resting;
     private double size;
 
     /** @param resting what it returns to when it holds nobody back, so that a burst or a fault finds room */
-    Window(int least, int resting) {
-        this.least = least;
+    Window(int resting) {
         this.resting = resting;
         size = resting;
     }
 
     /** @param load the queue delay, as a multiple of its target */
-    void adjust(double load, int running, long elapsedNanos) {
+    void adjust(double load, int least, int running, long elapsedNanos) {
         double slack = 1 - Math.min(load, MOST_LOAD);
         double most = Math.clamp(2L * running, resting, MOST);
         size = Math.clamp(size * Math.pow(2, slack * Math.min(1, elapsedNanos / DOUBLING_NANOS)), least, most);

@@ -93,6 +93,20 @@ class NoCollapseTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {180, 400})
+    void nodesThatScanForThemselvesLetInNoMoreThanTheirOwnCoresCanRun(int cpuMillis) {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            load.local = true;
+            List<Kind> flood = List.of(new Kind(9, 1, cpuMillis));
+            load.offer(flood, 4 * capacity(flood), ofSeconds(40));
+            load.sim.run(ofSeconds(150));
+            assertThat(load.rate(10, 40, _ -> true)).isGreaterThan(0.9 * capacity(flood));
+            assertThat(millisAt(0.99, load.sent(0, 40, _ -> true))).isLessThan(2200 + 3.0 * cpuMillis);
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {10, 100_000})
     void oneSlowOrSilentNodeClosesNoWindow(int slowness) {
         Seeds.run(4, 200, seed -> {

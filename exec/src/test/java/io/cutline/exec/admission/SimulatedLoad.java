@@ -39,6 +39,8 @@ final class SimulatedLoad {
     final List<Outcome> outcomes = new ArrayList<>();
     Duration maxWait = MAX_WAIT;
     boolean deaf;
+    /** Whether each node scans for itself, as it does where it holds every shard. */
+    boolean local;
 
     SimulatedLoad(long seed) {
         sim = new Simulation(seed);
@@ -163,7 +165,7 @@ final class SimulatedLoad {
 
         /** Asks the less busy of two replicas, and another if that one is unwell and late. */
         private CompletableFuture<Void> scan(long nanos) {
-            Node worker = Stream.of(anyNode(), anyNode())
+            Node worker = (local ? Stream.of(this) : Stream.of(anyNode(), anyNode()))
                     .min(Comparator.comparingInt(node -> node.open))
                     .orElseThrow();
             CompletableFuture<Void> page = new CompletableFuture<>();

@@ -1,0 +1,74 @@
+# One scheduler, and admission at the door
+
+## The problem
+
+A query passed five throttles: a queue for ordinary queries, one for big ones, one for tasks of partitioned joins, a limiter that counted a query for
+its first 50 ms, and two semaphores for the threads that scan. None heard of the others, or of any other node. The coordinator's operators, relays'
+merges and views ran on pools of platform threads that none of them counted, and an open cursor kept its thread.
+
+Nothing was refused until 2,048 queries waited on one node. Six nodes that could answer 1,500 joins a second, and were offered 3,000 for a minute, refused none:
+the lightest waited as long as the rest, 53 s at the end, and so did those that came after the surge.
+
+## The scheduler
+
+[`CpuScheduler`](../core/src/main/java/io/cutline/core/cpu/CpuScheduler.java) runs each piece of query work on a virtual thread that computes only while it
+has a core. It gives the core back at a checkpoint after 5 ms, and whenever it waits. [`RunQueue`](../core/src/main/java/io/cutline/core/cpu/RunQueue.java) is the
+policy, and has no clock or thread, so the simulation runs the real one.
+
+Three ways were weighed, and only the last was built.
+
+| way | against it |
+| --- | --- |
+| Operators that can be suspended, as Trino's are | Ours push rows and block. Every one would be rewritten, spilling included. |
+| Virtual threads on carriers of our own, with a priority queue | Any wait would free the core, and CPU time would be exact. But JDK 25 allows it only by reflection into `java.lang`. |
+| **Virtual threads that take a core from us** | A wait must be marked, and one for a monitor keeps its core. A virtual thread has no CPU clock, so a task is charged for the time that it *held* a core, which is too much where nodes share a machine. |
+
+It differs from Trino's multilevel queue in one way. Trino's top level waits for a running split's slice to end. Some of our stretches have no checkpoint (decoding two million
+keys, building a column), so light work does not wait for heavy work at all: it may have as many threads as there are cores, beside the heavy ones that are finishing their slices.
+Heavy work always keeps a quarter as many. The JVM gets more carriers than that can fill, since connections are virtual threads too.
+
+Raft, cuts and writes are not on the scheduler. They keep their share because queries never have more than a few threads for each core that the operating system could run.
+
+## The door
+
+[`Admission`](../exec/src/main/java/io/cutline/exec/admission/Admission.java) is asked before a statement takes a cut, and before it is planned unless the client prepares it first.
+Each reply says how long the oldest light task and the oldest heavy task on that worker have waited for a core. The window narrows while the worst node but one is above
+7 ms, and widens while it is below. It moves with time and not with answers, so queries that are stuck on a lost shard widen it, where they would fill a fixed one.
+
+Memory still has a queue behind the door ([`BigQueries`](../exec/src/main/java/io/cutline/exec/admission/BigQueries.java), with the rules of [big joins](big-joins.md)). Cores are no
+measure of memory, and nobody knows what a query needs until it runs. While anything waits there, the door's window for long queries narrows.
+
+### In order of arrival, or newest first
+
+Both ran in [the simulation](../exec/src/test/java/io/cutline/exec/admission/NoCollapseTest.java): six nodes of four cores and a capacity of 1,553 queries a second. One seed of four is shown, in ms.
+"Newest first" is adaptive LIFO: it serves the newest once the queue is 100 ms long, and lets the old ones time out.
+
+| | offered | answers a second | their p50 | their p99 | refusals' p50 | 1,000 clients that each wait for their answer |
+| --- | --- | --- | --- | --- | --- | --- |
+| in order | 2 times | 1,807 | 1,674 | 2,070 | 0 | none refused |
+| | 5 times | 2,166 | 1,085 | 2,069 | 0 | |
+| newest first | 2 times | 1,832 | 38 | 1,624 | 2,000 | some refused, on every seed |
+| | 5 times | 2,271 | 36 | 1,779 | 2,000 | |
+
+Newest first has by far the better median. But every refusal takes the whole 2 s and holds a connection meanwhile, and a pool of clients that the cluster could serve in half a second gets errors.
+So queries go in order. A client that wants fast answers or none can lower `cutline.max_queue_wait`.
+
+A quarter of each window is for queries whose shape takes under half the CPU of those ahead. Without that, light queries in a flood of 40 ms ones were mostly refused. With all of it, the heavier kinds
+would starve; with a quarter each kept two thirds of its rate at five times capacity. (That is also why more are answered than the capacity: they are lighter.)
+
+### Wrong guesses
+
+The first four were found by the simulation, the next two by the fault check.
+
+1. **The long queries' window heard only the heavy delay.** At the start of a flood everything is slow, so a shape of light tasks was taken for long. Its window then heard of no queue and grew without
+   end: a quarter of the capacity was answered, after up to 75 s. It now hears both.
+2. **The heavy delay was that of the highest level that had a queue.** New arrivals passed quickly while the old piled up below them. Every level counts now.
+3. **A shape's cost was its time by the clock.** In an overload a query of 3 ms and one of 40 both spend most of their time in queues, and the light one's p99 was 1.8 s. Replies now add up CPU.
+4. **Coordinators would share the workers by themselves.** They all hear the same delay, so a window that was small by chance stayed small, and clients piled up behind it and were refused. A node whose queries
+   have waited longer now tolerates a longer delay.
+5. **Heavy work could wait 35 ms, and later 70, for a slice.** That is dozens of heavy threads on a node, each at a few percent of a core. In the check's flood, 144 of 2,294 joins that take half a second
+   got no answer in 10 s. Both delays have the same target now.
+6. **A queue's pace predicts its wait.** Not on nodes that have just started: they refused at once, on the pace of their first seconds. A query is now refused at once only after another has waited in vain, or
+   behind 256 others.
+
+The simulation also fails with a door that never refuses (the old policy), with one that hears of no delay, and with one that heeds the very worst node.
