@@ -49,6 +49,7 @@ public final class Admission {
     private final Scheduler clock;
     private final Supplier<QueueDelay> ownDelay;
     private final BooleanSupplier waitingForMemory;
+    private final ColdStart coldStart;
     private final QueueDelays delays = new QueueDelays();
     private final Lane shortLane;
     private final Lane longLane;
@@ -60,7 +61,13 @@ public final class Admission {
 
     /** @param waitingForMemory whether queries that have begun are queued for memory, which closes the long ones' window */
     public Admission(
-            String self, int cores, Scheduler clock, Supplier<QueueDelay> ownDelay, BooleanSupplier waitingForMemory) {
+            String self,
+            int cores,
+            Scheduler clock,
+            Supplier<QueueDelay> ownDelay,
+            BooleanSupplier waitingForMemory,
+            ColdStart coldStart) {
+        this.coldStart = coldStart;
         this.self = self;
         this.cores = cores;
         this.clock = clock;
@@ -99,7 +106,9 @@ public final class Admission {
             if (maxWait.isZero() || !queue.wouldOutlast(maxWait.toNanos(), now())) {
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
-                        queue, maxWait.isZero() ? () -> {} : clock.schedule(maxWait, () -> expire(ticket, maxWait)));
+                        queue,
+                        maxWait.isZero() ? () -> {} : clock.schedule(maxWait, () -> expire(ticket, lane, maxWait)));
+                coldStart.noteQueue(now());
                 keepTicking();
                 return ticket;
             }
@@ -117,16 +126,27 @@ public final class Admission {
                 " ms)");
     }
 
-    private void expire(Ticket ticket, Duration maxWait) {
+    private void expire(Ticket ticket, Lane lane, Duration maxWait) {
+        boolean excused;
         synchronized (this) {
             if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
-            waiting.queue().noteExpiry(now());
+            int running = shortLane.running.size() + longLane.running.size();
+            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running, now());
             leave(ticket, new State.Closed());
-            refused++;
+            if (excused) {
+                run(ticket, lane);
+            } else {
+                waiting.queue().noteExpiry(now());
+                refused++;
+            }
         }
-        ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
+        if (excused) {
+            ticket.admitted.complete(null);
+        } else {
+            ticket.admitted.completeExceptionally(refusal("did not begin", maxWait));
+        }
     }
 
     synchronized void resume(Ticket ticket) {
@@ -140,6 +160,7 @@ public final class Admission {
             boolean began = ticket.state instanceof State.Running || ticket.state instanceof State.Idle;
             leave(ticket, new State.Closed());
             if (began) {
+                coldStart.noteEnd();
                 costs.asMap().merge(ticket.shape, new Cost(ticket.ranNanos, ticket.cpuNanos), Cost::towards);
             }
         }

@@ -14,6 +14,7 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
 import io.cutline.exec.admission.BigQueries;
+import io.cutline.exec.admission.ColdStart;
 import io.cutline.exec.exchange.ExchangeManager;
 import io.cutline.exec.exchange.Relay;
 import io.cutline.exec.spill.SpillFolder;
@@ -68,7 +69,12 @@ public final class QueryEngine implements Engine, AutoCloseable {
         worker.serve(host.transport());
         BigQueries big = new BigQueries(memory, settings.nodeMemoryBytes());
         admission = new Admission(
-                host.transport().self(), settings.cores(), host.scheduler(), cpu::delay, () -> big.waiting() > 0);
+                host.transport().self(),
+                settings.cores(),
+                host.scheduler(),
+                cpu::delay,
+                () -> big.waiting() > 0,
+                ColdStart.ofFreshNode());
         coordinator = new Coordinator(
                 host,
                 settings,

@@ -11,6 +11,7 @@ import io.cutline.exec.admission.SimulatedLoad.Outcome;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,6 +121,38 @@ class NoCollapseTest {
                             .count())
                     .as("queries that waited at the door")
                     .isLessThan(load.outcomes.size() / 100);
+        });
+    }
+
+    private static SimulatedLoad coldStart(long seed, Supplier<ColdStart> nodes) {
+        SimulatedLoad load = new SimulatedLoad(seed, nodes);
+        load.coldness = second -> 1 + 20 * Math.pow(0.5, second / 3);
+        load.offer(MIX, USUAL_RATE, ofSeconds(30));
+        load.sim.run(ofSeconds(150));
+        return load;
+    }
+
+    @Test
+    void freshNodesAnswerTheirUsualLoadLateAndRefuseNone() {
+        assertThat(coldStart(0, ColdStart::over).outcomes).anyMatch(one -> !one.answered());
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = coldStart(seed, ColdStart::ofFreshNode);
+            assertThat(load.outcomes.stream().filter(one -> !one.answered()).count())
+                    .isZero();
+            assertThat(millisAt(0.95, load.sent(20, 30, _ -> true))).isLessThan(100);
+        });
+    }
+
+    @Test
+    void aRealFloodOfFreshNodesIsSoonRefusedAllTheSame() {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed, ColdStart::ofFreshNode);
+            List<Kind> flood = List.of(new Kind(9, 1, 400));
+            load.offer(flood, 4 * capacity(flood), ofSeconds(40));
+            load.sim.run(ofSeconds(150));
+            assertThat(load.sent(0, 5, _ -> true)).anyMatch(one -> !one.answered());
+            assertThat(millisAt(1, load.outcomes)).isLessThan(20_000);
+            assertThat(millisAt(0.99, load.sent(20, 40, _ -> true))).isLessThan(2200 + 3.0 * 400);
         });
     }
 

@@ -12,7 +12,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -39,12 +41,20 @@ final class SimulatedLoad {
     final List<Outcome> outcomes = new ArrayList<>();
     Duration maxWait = MAX_WAIT;
     boolean deaf;
+    /** How many times longer all work takes that begins at this second. */
+    DoubleUnaryOperator coldness = _ -> 1;
     /** Whether each node scans for itself, as it does where it holds every shard. */
     boolean local;
 
     SimulatedLoad(long seed) {
+        this(seed, ColdStart::over);
+    }
+
+    SimulatedLoad(long seed, Supplier<ColdStart> coldStart) {
         sim = new Simulation(seed);
-        nodes = IntStream.range(0, NODES).mapToObj(i -> new Node("n" + i)).toList();
+        nodes = IntStream.range(0, NODES)
+                .mapToObj(i -> new Node("n" + i, coldStart.get()))
+                .toList();
     }
 
     /** Queries a second that would keep every core busy. */
@@ -87,7 +97,10 @@ final class SimulatedLoad {
             ticket.admitted().whenComplete((_, refusal) -> {
                 long begunNanos = refusal == null ? sim.nowNanos() - sentNanos : -1;
                 (refusal == null ? node.run(kind) : CompletableFuture.completedFuture(null)).thenRun(() -> {
-                    ticket.used((long) (kind.cpuMillis * 1e6 * sim.random().nextDouble(0.5, 1.5)));
+                    ticket.used((long) (coldness.applyAsDouble(sentNanos / 1e9)
+                            * kind.cpuMillis
+                            * 1e6
+                            * sim.random().nextDouble(0.5, 1.5)));
                     ticket.close();
                     end.accept(begunNanos);
                 });
@@ -139,9 +152,9 @@ final class SimulatedLoad {
         private int running;
         private int open;
 
-        Node(String name) {
+        Node(String name, ColdStart coldStart) {
             this.name = name;
-            admission = new Admission(name, CORES, sim.start(name), this::delay, () -> false);
+            admission = new Admission(name, CORES, sim.start(name), this::delay, () -> false, coldStart);
         }
 
         private QueueDelay delay() {
@@ -190,7 +203,7 @@ final class SimulatedLoad {
 
         private CompletableFuture<QueueDelay> start(long nanos) {
             Request request = new Request();
-            request.leftNanos = (long) (nanos * slowness);
+            request.leftNanos = (long) (nanos * slowness * coldness.applyAsDouble(sim.nowNanos() / 1e9));
             queue.add(request, request.task, sim.nowNanos());
             dispatch();
             return request.reply;

@@ -22,6 +22,7 @@ import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Admission;
+import io.cutline.exec.admission.ColdStart;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -49,7 +50,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     final MemoryPool pool = MemoryPool.withLimits(Map.of());
     final Memory memory = Memory.of(pool.child(MemoryUse.QUERIES));
-    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, () -> false);
+    final Admission admission = new Admission("node", 1, this, () -> QueueDelay.NONE, () -> false, ColdStart.over());
     long queryBytes = Long.MAX_VALUE;
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
