@@ -161,11 +161,10 @@ public final class RunQueue<T> {
         return count;
     }
 
-    /** A heavy level's wait counts in proportion to its share, since a lower one waits longer by design. */
     public QueueDelay delay(long nowNanos) {
         long heavyNanos = 0;
         for (int level = FIRST_HEAVY; level < BACKGROUND; level++) {
-            heavyNanos = Math.max(heavyNanos, longestWait(level, nowNanos) >> (level - FIRST_HEAVY));
+            heavyNanos = Math.max(heavyNanos, longestWait(level, nowNanos));
         }
         return new QueueDelay(longestWait(LIGHT, nowNanos), heavyNanos);
     }

@@ -32,7 +32,10 @@ public final class Admission {
     private static final Duration TICK = Duration.ofMillis(10);
 
     /** A slice or two, so that no core runs dry, and no query shares its cores with many others. */
-    private static final double TARGET_DELAY_NANOS = Duration.ofMillis(7).toNanos();
+    private static final double LIGHT_DELAY_NANOS = Duration.ofMillis(7).toNanos();
+
+    /** Less, since a heavy task waits this long for each of its many slices, and a few such tasks keep the cores busy. */
+    private static final double HEAVY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
@@ -224,15 +227,14 @@ public final class Admission {
         delays.note(self, own, nowNanos);
         QueueDelay cluster = delays.cluster(nowNanos);
         shortLane.adjust(
-                cluster.lightNanos() / TARGET_DELAY_NANOS,
+                cluster.lightNanos() / LIGHT_DELAY_NANOS,
                 Math.max(LEAST_WINDOW, cores),
                 nowNanos,
                 nowNanos - adjustedNanos);
         // A long query may well consist of light tasks. And much of its work may be here, even if this node is the
         // worst.
-        double load = waitingForMemory.getAsBoolean()
-                ? Double.POSITIVE_INFINITY
-                : Math.max(cluster.longestNanos(), own.longestNanos()) / TARGET_DELAY_NANOS;
+        double load =
+                waitingForMemory.getAsBoolean() ? Double.POSITIVE_INFINITY : Math.max(longLoad(cluster), longLoad(own));
         // While short queries wait, long ones may come down to one at a time.
         longLane.adjust(
                 load,
@@ -240,6 +242,10 @@ public final class Admission {
                 nowNanos,
                 nowNanos - adjustedNanos);
         adjustedNanos = nowNanos;
+    }
+
+    private static double longLoad(QueueDelay delay) {
+        return Math.max(delay.lightNanos() / LIGHT_DELAY_NANOS, delay.heavyNanos() / HEAVY_DELAY_NANOS);
     }
 
     /** While queries wait, the windows must move even if none comes or ends. */
