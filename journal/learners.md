@@ -62,3 +62,19 @@ The model stands in for Ratis and for `LearnerFeed`, which have their own storie
 With the checks for lost entries, for an intact voter, for a later term and for a disk from a time alone taken out, the story of each fails.
 
 The planner's random histories found one mistake. A learner used to stay until a replacement was found, as a voter does, so a node could never be drained of an index that had a replica on every node.
+
+## Do more replicas give more joins?
+
+Five groups of orders and one for each small index, on one-core machines, beside 2,000 writes a second. [Single runs](../results/replica-sets.txt) of 25 s, with a sample of the answers checked.
+The larger cluster ran a build some minutes newer, with a new projection and changes to admission, so not all of the gain need be the learners'.
+
+| nodes | replicas | joins/s | p50, ms | p99, ms | bulk p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 3 | 300 | 16 | 87 | 144 |
+| 16 | 3 | 450 | 20 | 167 | 154 |
+| 16 | 3 | 600 | 41 | 749 | 217 |
+| 64 | 12 | 900 | 20 | 117 | 159 |
+| 64 | 12 | 1,350 | 19 | 103 | 147 |
+
+Four times the replicas carried three times the 450 joins a second at a lower p99, and writes were no slower. We did not find the larger cluster's limit. Raising two small indices from 3 to 6 replicas under
+load on 16 nodes was green after 9 s, and no query failed.

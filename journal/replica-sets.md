@@ -40,3 +40,40 @@ place, any replica could move to it, and at first the wrong ones did. Now the gr
 
 On six nodes with two indices, evening out the five that are left already breaks the other set. Nodes that join for good also take replicas one by one, from any set. Both
 cost calls and not answers. Keeping the sets there would take swaps, or moves of whole groups, which the planner does not make.
+
+## On real machines
+
+Single runs on one-core machines, with a sample of each run's answers checked and none wrong. [The raw lines](../results/replica-sets.txt) say which build each ran. We did not
+record the nodes' CPU.
+
+| nodes | groups | joins/s offered | writes/s | state | joins/s answered | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 5, 1, 1 | 150 | 10,000 | cold | 136 | 58 | 10% refused, all in the first 20 s |
+| 16 | 5, 1, 1 | 150 | 10,000 | warm | 151 | 17 | 85 |
+| 16 | 5, 1, 1 | 300 | 20,000 | warm | 297 | 71 | 2,776, and 99 refused |
+| 64 | `auto`: 21, 21, 8 | 300 | 20,000 | cold | 25 | 93,319 | collapse |
+| 64 | `auto` | 300 | 20,000 | after that | 241 | 4,204 | 8% refused |
+| 64 | 21, 1, 1 | 300 | 20,000 | cold | 144 | 32,488 | collapse |
+| 64 | 21, 1, 1 | 300 | 20,000 | after that | 302 | 42 | 257 |
+| 64 | the same, with 12 replicas of the two small indices | 300 | 20,000 | a minute warmer | 301 | 32 | 164 |
+
+**The goal was a p99 of 100 ms on 64 nodes with the default layout, and no collapse from cold. Both are missed.** `auto` does not carry the load. It still spreads 60,000 suppliers
+over 21 sets, so a join asks twice as many nodes as it needs. With the small indices in one group each, the load is carried once the nodes are warm. The last row does not say how much
+the replicas helped, since the nodes were also warmer.
+
+From cold both layouts fell far behind, while refusing almost nothing: the queue was in the generator, whose 900 connections were all busy. That is 14 for each coordinator. We guess that so few
+do not look like an overload to any one node, and did not look further. Writes and cuts went on throughout, and no answer was wrong. Letting only a few nodes coordinate (`--no-queries`) was not tried.
+
+The benchmark itself spent a minute asking 64 nodes in turn for their first cut. It now asks eight at a time, which took 10 s.
+
+### Six nodes, when one dies
+
+We [first chose the ring](placement.md#the-first-layout-a-ring) because a dead node's work falls on four nodes and not two, and never measured that. On six 4-core machines at full load, in the 20 s before and after a kill:
+
+| layout | p50 before | p50 after | p99 before | p99 after |
+| --- | --- | --- | --- | --- |
+| sets | 13.2 | 17.4 | 55 | 103 |
+| ring | 13.7 | 14.5 | 53 | 80 |
+| sets | 10.6 | 17.3 | 44 | 81 |
+
+The median rises more on sets, as that count said it would. Three runs cannot tell the p99s apart, but they do not clear the sets either. If more runs agree, a small cluster should be one set, which is the ring.
