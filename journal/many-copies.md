@@ -18,7 +18,7 @@ it has ended. A copy that is closed halfway keeps its previous checkpoint, as af
 | before, slow disk | cut off at 15 s, still committing |
 | after, slow disk | 9.0 s, with its copies closed |
 
-## Starting: found, and not mended
+## Starting
 
 With little data and cores to spare, the last index answered 19 s after all nodes were killed and started, or 25 s with the slow disk.
 With 600 copies, the slow disk, 85 s of 19,000 writes/s before the kill, and three cores for the three nodes, it took 54 s. Thread dumps
@@ -33,3 +33,10 @@ and the files' times showed three things. We did not measure their shares by rem
 
 The first remedy would be to count a round's syncs against its pauses and overlap them. That
 moves the tail of queries under load, so it should be measured on quiet machines first.
+
+## Later: the round keeps time
+
+`Checkpoints` now gives each shard's commit a slot in 25 s of the round, and pauses only for what is left of the slot. A group starts at its own slot whether or not the one before has
+ended, up to eight at once, so on a fast disk the commits still come one by one, and on a slow one they overlap. The last checkpoint of a stopping node is the same round without
+pauses. A test shows that a commit which hangs does not put off the next group. **We did not time the restart again,** nor the tail of queries with and without this, and
+opening is still bound by the CPU.
