@@ -1,0 +1,74 @@
+# One memory pool, and idle cursors
+
+## The problem
+
+Seven budgets each took a share of the heap: columns 40%, queries 40%, views 17%, HTTP requests 12%, memtables 8% (16% before a writer
+waited), PostgreSQL messages 3%, and 64 MB of writes under way. They added up to more than the heap and none knew of another, in a process that
+exits on `OutOfMemoryError`. [Bounded batches](bounded-batches.md) left that open. And some 25 cursors that had fetched a page and then
+thought filled a node's memory for queries, after which other clients' queries failed.
+
+## The pool
+
+`MemoryPool` is 70% of the heap, with a child for each use. [The manual](../docs/operations.md#memory) has the shares. There is one rule: a
+child's claim is the larger of its guarantee and what it holds, and the claims must fit.
+
+Only this design was built. These were weighed on paper:
+
+- **Fixed shares that add up.** Columns would have had about 20% of the heap where they had 40%, on nodes whose queries mostly hold nothing.
+- **Lending idle guarantees to the caches as well.** That frees another fifth of the heap for columns, but a write would then have to wait while
+  a column is copied off the heap. As it is, a charge within a guarantee never waits for anything, and columns can still have 46% of the heap.
+- **A thread that takes memory back.** A query may charge hundreds of megabytes at once, and would allocate them before that thread had freed
+  anything. So the thread that needs the memory takes it, with no account locked.
+
+A charge takes the locks of its own query's accounts, and then one atomic addition on the child. Before, it ended in a lock that all queries shared.
+Two charges that race for the last bytes each add first and look afterwards, so at least one sees the other and backs out.
+
+Memtables and columns cannot ask first: a committed write must be applied, and a column's size is known once it is built. They record what
+they took, and keep within an allowance that shrinks as others grow. Dictionaries cannot be taken back, since every cached column of a field refers
+to one. They are held to three fifths of the columns' limit, about the 27% of the heap that they had before.
+
+## Idle cursors
+
+An idle cursor held the page in hand, decoded, and up to one more from every node, at 8 MB each. Or it held a whole sort. Narrow batches in its
+output buffer were not charged at all.
+
+- **Run the query to its end, onto disk**, as PostgreSQL does for `WITH HOLD`. That frees everything, but 300 clients that each look at the top
+  of a large index would have it written out 300 times. Not built.
+- **Drop everything, and run again to the same row.** The order of rows depends on which replica answers first, so there is no same row. Not built.
+- **Built: some of each.** The pages that have not been touched are dropped. Each remembers the cursors at which it began, so a new exchange reads
+  them again at the same cut. What is in hand is finished into a file, up to twice what the query holds. The first batch is cut to 64 KB, because the
+  client's connection keeps the batch that it is in the middle of.
+
+The plan had been to free build sides too, keeping only their encoded form for the workers. Reading `StageSplit` showed that an export joins on its
+coordinator, so there was nothing to gain. Build sides stay. They are what can still fill a node, and so there is a last resort: once idle cursors hold more than a
+quarter of the queries' memory, a query that would otherwise fail closes the largest. A plain cap was rejected, as it would close one honest cursor
+with a large build side on a node that has nothing else to do.
+
+The price is that a client that thinks for over a second between pages has some pages read twice or more.
+
+### Measured
+
+`standard` on six machines of 4 cores with 3 GB heaps, and a seventh for the client; 300 joins and 20,000 writes a second; three pairs of
+30 s, alternating, with the same seed in a pair. A sample of the answers was checked in each.
+
+| | joins, p50 ms | joins, p99 ms | bulks, p99 ms |
+| --- | --- | --- | --- |
+| no idle cursor | 12.9, 9.9, 11.1 | 47, 40, 62 | 95, 75, 109 |
+| 900 idle exports | 11.7, 9.5, 10.5 | 47, 44, 52 | 109, 83, 102 |
+
+All 900 opened each time. On the two nodes that we looked at, 150 cursors held 92 to 95 MB of heap and 120 to 145 MB of disk, and no thread. No column left the heap.
+
+With 1,000,000 orders and 2 GB heaps, one node took 300 cursors of the whole index, 300 of a join with all 20,000 suppliers, and 16 of a sort,
+each kind in turn. None was refused, and a light join and a write went through after each step. The 300 joins held 711 MB with their build sides.
+
+## Settings
+
+Sixteen system properties were read in five classes, and a misspelt one did nothing. `NodeSetting` now lists them all, and a node refuses a name
+or a value that it does not know. We did not make settings of the children's shares: nobody has needed one, and they must add up.
+`cutline.slow_query_ms` became `cutline.slow_query`, which takes a unit.
+
+## What is still open
+
+Parsing, Lucene's buffers, and Raft's log cache are in the 30% of slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
+with dozens of them needs a smaller pool. An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
+A divided join does not drop its pages when its reader is idle; it only runs on into the file.
