@@ -43,7 +43,14 @@ class HttpProtocolTest {
         router.add("POST", "/echo", request -> text(new String(request.body(), StandardCharsets.UTF_8)), "known");
         router.add("GET", "/{name}", request -> text(request.segment("name")));
         router.add("POST", "/wait", _ -> gate.thenApply(_ -> text("waited")).join());
-        router.add("POST", "/long", _ -> text("x".repeat(64 << 20)));
+        router.add(
+                "POST",
+                "/long",
+                _ -> new Reply.Streamed(200, json -> {
+                    for (int i = 0; i < 1 << 16; i++) {
+                        json.writeString("x".repeat(1 << 10));
+                    }
+                }));
         new SqlEndpoint(sessions).addTo(router);
         var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open());
         port = ports.listen(
