@@ -3,7 +3,6 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.expr.value.Words;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
@@ -75,7 +74,11 @@ public final class Memtable extends Part {
 
     /** About how much heap the writes take. 0 only if there is none. */
     public long bytes() {
-        return bytes;
+        long all = bytes;
+        for (MemtableTerms index : terms.values()) {
+            all += index.bytes();
+        }
+        return all;
     }
 
     /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
@@ -169,7 +172,7 @@ public final class Memtable extends Part {
 
     @Override
     public void collectTerms(String column, Set<String> wanted, int from, int to, RowSet into) {
-        terms.computeIfAbsent(column, _ -> new MemtableTerms(isId(column) ? Set::of : Words::distinct))
+        terms.computeIfAbsent(column, _ -> new MemtableTerms(!isId(column)))
                 .collect(values(column), wanted, from, to, into);
     }
 

@@ -217,7 +217,7 @@ final class LuceneShard implements Shard, LiveShard {
         long now = workshop.nanoTime().getAsLong();
         retention.advance(maxSeqNo(), now);
         if (now - flushDueNanos >= 0
-                || workshop.memtables().pressureOn(state.memtableBytes()) != MemtableMemory.Pressure.NONE) {
+                || workshop.memtables().pressureOn(chargeMemtables()) != MemtableMemory.Pressure.NONE) {
             queueFlush();
         }
     }
