@@ -78,7 +78,7 @@ the noise.
 
 The budgets for queries, column caches, kept answers, tails and requests add up to more than the heap, and parsing, flushing and
 Raft's log cache are in none of them. Each is bounded, but all at their limits together can still end a node. That needs one
-pool for all of them.
+pool for all of them, which [came later](memory-pool.md), with what follows here.
 
 Sessions' named statements are charged only when they are
 long, and a cursor's parameters not at all.

@@ -61,6 +61,16 @@ All 900 opened each time. On the two nodes that we looked at, 150 cursors held 9
 With 1,000,000 orders and 2 GB heaps, one node took 300 cursors of the whole index, 300 of a join with all 20,000 suppliers, and 16 of a sort,
 each kind in turn. None was refused, and a light join and a write went through after each step. The 300 joins held 711 MB with their build sides.
 
+## What the fuzzer found
+
+`HungryTest` passed seeds 2 and 3, 100 rounds each. We then ran its rounds on six machines at once, each with three nodes of 1 GB. Four of them first loaded 900,000
+documents of 60 numbers and kept querying every column, which put 360 to 390 MB of columns on each heap. There the first hungry rounds sent
+over 300 MB of them off the heap, as intended. They do not come back until their segments are rewritten.
+
+690 rounds passed, and in one (seed 6512) a node ran out of heap. The dump showed 275 MB in no account: a `match` had made a memtable index
+the two million distinct words of one 15 MB document, while Lucene was flushing another with about 150 MB. We had guessed that flushes or Raft's cache would be
+the next culprit; Raft held 43 MB. That index now counts as part of its memtable, and leaves out long texts and whatever comes after 16 MB, which are searched word by word.
+
 ## Settings
 
 Sixteen system properties were read in five classes, and a misspelt one did nothing. `NodeSetting` now lists them all, and a node refuses a name
