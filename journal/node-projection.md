@@ -107,7 +107,7 @@ does `RandomPlansTest`. `ProjectionPropertyTest` now reads any set of shards, an
 
 Planted bugs that were caught: stamps settled a second early, a search that skips one shard too many, a hash trusted in the dictionary, no shedding, and
 a key batch counted after an overflow. One was not: with the worker ignoring the order of key batches, `RandomPlansTest` still passed, since that takes a
-race that it seldom runs. `KeyBatchOrderTest` tests the rule by itself, but not the worker's use of it.
+race that it seldom runs. `KeyBatchOrderTest` tests the rule by itself. `ScanTaskTest`, which a reviewer added, forces that race and catches it.
 
 `bin/cutline check --term-cap 40` found no violation with `random` or `on` (a kill, a pause, a partition, an emptied disk and a lost shard; about 2,700 joins replayed in each), or
 with `off` or `auto` (three of those faults). That is one run each.

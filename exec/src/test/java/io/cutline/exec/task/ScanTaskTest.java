@@ -1,0 +1,150 @@
+package io.cutline.exec.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.LongVector;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.data.Type;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Op;
+import io.cutline.core.expr.SortKey;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.wire.Codec;
+import io.cutline.plan.physical.ShardCursor;
+import io.cutline.plan.physical.Step;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Scanner;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardReader;
+import io.cutline.shard.ShardStore;
+import io.cutline.shard.store.LuceneShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Key batches that run side by side, and end in the wrong order. Each batch has one key, which is its number. */
+class ScanTaskTest {
+    private static final int BATCHES = 4;
+    private static final int PAGE_BYTES = 16 << 10;
+    private static final Fragment.Target TARGET = new Fragment.Target(new UUID(1, 1), 0, 1, 1);
+    private static final Column KEY = new Mapping.Field("key", FieldType.LONG).column();
+    private static final List<ShardCursor> START = List.of(ShardCursor.start(0, -1));
+
+    @TempDir
+    Path folder;
+
+    /** The next page starts at the batch that overflowed and reads all the later ones, so rows of those would come twice. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aPageEndsBeforeABatchThatOverflowsThoughLaterOnesAreDone(int large) throws IOException {
+        ScanReply.Page page = scan(new LateBatch(large, PAGE_BYTES));
+
+        assertThat(keysIn(page)).isEqualTo(LongStream.range(0, large).boxed().toList());
+        assertThat(page.remaining()).containsExactly(new ShardCursor(0, -1, large, -1));
+        assertThat(page.overflowed()).isTrue();
+    }
+
+    private static List<Object> keysIn(ScanReply.Page page) {
+        return page.rows().unpack(ScanReply.Rows.class).batches().stream()
+                .flatMap(rows -> IntStream.range(0, rows.rows()).mapToObj(rows.column(0)::get))
+                .toList();
+    }
+
+    private ScanReply.Page scan(ShardStore scanners) throws IOException {
+        CpuScheduler cpu = new CpuScheduler(2 * BATCHES);
+        var request = new ScanRequest(UUID.randomUUID(), Optional.empty(), START, false, 60_000, 1, Priority.NORMAL);
+        try (ShardStore store = new LuceneShardStore(System::nanoTime);
+                Shard shard = store.open(folder, new ShardStore.Settings(TARGET.index(), 0, 0, 1), _ -> {});
+                Readers readers = Readers.open((_, _, _) -> Optional.of(shard), TARGET, START);
+                Memory memory = Memory.ofNode(1L << 30)) {
+            var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, scanners);
+            return CompletableFuture.supplyAsync(
+                            () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
+                                    .run(readers, Stopwatch.since(System.nanoTime()), true),
+                            cpu.executor(Priority.NORMAL))
+                    .join();
+        }
+    }
+
+    /** Without a step such as its LIMIT, which is never reached, the shards would be read in order. */
+    private static Fragment fragment() {
+        List<Expr> args = new ArrayList<>(List.of(new Expr.Ref(0, Type.BIGINT)));
+        LongStream.range(0, BATCHES).forEach(key -> args.add(new Expr.Literal(Type.BIGINT, key)));
+        var spec = new ScanSpec(List.of(KEY), new Expr.Call(Op.IN, Type.BOOLEAN, args), List.of(), List.of(0));
+        List<Step> steps = List.of(new Step.Limit(0, Integer.MAX_VALUE));
+        return new Fragment(Fragment.Goal.ROWS, TARGET, spec, List.of(), Map.of(), steps);
+    }
+
+    /** Every key has one row, but for one, which has {@code lateRows} and gives them only once the last batch has given its own. */
+    private static final class LateBatch implements ShardStore {
+        private final long lateKey;
+        private final int lateRows;
+        private final CompletableFuture<Void> lastIsDone = new CompletableFuture<>();
+
+        LateBatch(long lateKey, int lateRows) {
+            this.lateKey = lateKey;
+            this.lateRows = lateRows;
+        }
+
+        @Override
+        public Scanner scanner(UUID index, ScanSpec spec) {
+            long key = (Long) spec.terms().getFirst().values().get(0);
+            return new Scanner() {
+                @Override
+                public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
+                    if (key == lateKey) {
+                        CpuScheduler.await(lastIsDone.orTimeout(1, TimeUnit.MINUTES));
+                    }
+                    long[] keys = new long[key == lateKey ? lateRows : 1];
+                    Arrays.fill(keys, key);
+                    sink.accept(new Batch(keys.length, List.of(new LongVector(Type.BIGINT, keys, null))));
+                    if (key == BATCHES - 1) {
+                        lastIsDone.complete(null);
+                    }
+                    return keys.length;
+                }
+
+                @Override
+                public Sharing sharing(List<ShardReader> readers, Optional<SortKey> first) {
+                    return Sharing.NODE;
+                }
+
+                @Override
+                public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
+                    throw new UnsupportedOperationException();
+                }
+
+                @Override
+                public long estimate(List<ShardReader> readers) {
+                    throw new UnsupportedOperationException();
+                }
+            };
+        }
+
+        @Override
+        public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
