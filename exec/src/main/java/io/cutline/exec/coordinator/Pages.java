@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.ExchangeManager;
@@ -17,8 +18,8 @@ final class Pages implements AutoCloseable {
     private final Coordinator coordinator;
     private final QueryControl control;
     private final Exchange<Packed> exchange;
-    /** The query's thread, while it is sending the first requests. */
-    private volatile Thread starting = Thread.currentThread();
+    /** The query's thread, while it is sending the first requests. Only a task can make a page, and EXPLAIN runs in none. */
+    private volatile Thread starting = CpuScheduler.currentTask().isPresent() ? Thread.currentThread() : null;
 
     private Runnable ownPart = () -> {};
 

@@ -98,6 +98,17 @@ class EngineTest {
         }
     }
 
+    /** EXPLAIN plans on its client's thread, which is no task of the scheduler. */
+    @Test
+    void aNodeWhoseOwnReplicasCannotServeStillExplains() throws IOException {
+        start(TestCluster.SETTINGS);
+        // With two groups, n1 is a replica of whichever shard it samples.
+        Plan plan = join(Plan.Join.Kind.LEFT, scan("suppliers", 7), scan("suppliers", SUPPLIERS));
+        var query = cluster.query(plan, cluster.cut());
+        cluster.closeReplicas("n1");
+        assertThat(String.join("\n", cluster.engine("n1").explain(query))).contains("Keys: suppliers.supplier");
+    }
+
     @Test
     void aNodeWithNoReplicaEstimatesCommonValuesWithoutAskingAndFollowsTheWrites() throws IOException {
         start(TestCluster.SETTINGS);

@@ -152,6 +152,15 @@ public class TestCluster implements AutoCloseable {
         }
     }
 
+    /** The node no longer serves its replicas, though the catalog still names it. */
+    public void closeReplicas(String node) {
+        for (Place place : List.copyOf(shards.keySet())) {
+            if (place.node().equals(node)) {
+                shards.remove(place).close();
+            }
+        }
+    }
+
     /** Turns the rows in memory into segments, on one node's replicas. */
     public void commit(String node) throws IOException {
         for (var replica : shards.entrySet()) {
