@@ -122,6 +122,17 @@ class IdleCursorsTest {
         assertThat(reader.all().stream().sorted().toList()).isEqualTo(EVERY_NUMBER);
     }
 
+    /** What it had read of the dead node's shards goes on at other replicas, from the rewound cursors. */
+    @Test
+    void aScanGivesEachRowOnceThoughANodeDiesWhileItLiesIdle() throws IOException {
+        start(1 << 30, 65_000);
+        Reader reader = new Reader(scan("rows", ROWS)).read(ROWS / 4);
+        awaitIdleWithAtMost(LITTLE_BYTES);
+        cluster.network.kill("n1");
+        reader.read(ROWS / 4);
+        assertThat(reader.all().stream().sorted().toList()).isEqualTo(EVERY_NUMBER);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3_000, 1_000_000})
     void aJoinGivesEachRowOnceHoweverItsKeysAreBatched(int maxTerms) throws IOException {
