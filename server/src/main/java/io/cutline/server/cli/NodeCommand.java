@@ -112,7 +112,7 @@ final class NodeCommand implements Callable<Integer> {
                 seeds,
                 rebuildAfter,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
-        AotCache.startCompiling();
+        ClassPreloader.run();
         Node node = Node.start(
                 config, new InetSocketAddress(address, httpPort), new InetSocketAddress(address, sqlPort), credentials);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeInTime(node), "shutdown"));
