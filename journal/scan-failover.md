@@ -1,6 +1,7 @@
 # Each row once, whichever copy gives it
 
-A scan must survive a copy that dies, stalls or lags, with no row repeated or lost, and without redoing what is done.
+A scan must survive a copy that dies, stalls or lags, with no row repeated or lost, and without redoing what is done. Later, join tasks and views came to use
+[the same exchange](one-exchange.md), and pings and trials moved to [one view of each peer](peer-health.md).
 
 ## Cursors, and one rule
 
