@@ -74,7 +74,33 @@ Simulated: six nodes, 300 scans a second of 2 ms, through a fault of 5 s and the
 | 300 ms slow | 8.6 | 8.8 | 21.0 | 21.0 |
 | partition | 8.8 | 8.6 | 19.4 | 21.0 |
 
-REAL
+On real processes: `small` on six nodes that share one virtual machine of 8 cores with the generator, at 150 joins and 2,000 writes a second, with each fault for 10 s. Six pairs of runs of 7e7cd2e and de6ad87
+alternated on three machines. These are the median and the range of p99, in ms. No query to a sound node failed, and the 2,000 or so answers that were checked in each run were right.
+
+| | before | now |
+| --- | --- | --- |
+| the 10 s before any fault | 16 (14 to 121) | 22 (12 to 33) |
+| around the kill | 27 (20 to 96) | 34 (20 to 59) |
+| around the pause | 29 (18 to 102) | 27 (20 to 54) |
+| around the slow node | 18 (15 to 40) | 20 (12 to 78) |
+| around the partition | 17 (14 to 31) | 17 (12 to 60) |
+| the whole run | 23 (20 to 71) | 25 (19 to 59) |
+
+Each version was the better one around the kill in three pairs. Runs this noisy would hide a change of a quarter.
+
+## Stragglers
+
+We ran the fault check with every join partitioned (`-Dcutline.task_rows=10`) and one node's link narrowed to 3 Mbit/s. That node answers probes promptly, so it kept getting tasks, and
+every join waited for it until admission refused others. The old code did the same.
+
+Now, once half of a join's tasks have answered, one that has taken five times as long, and 400 ms, is overdue, and is hedged on the budget like a scan. If the hedge wins, that node is the second choice for 5 s.
+A task that is merely much larger than the others is thus run twice, and an export's later chunks are never hedged for this reason. One run each, with seed 304:
+
+| | queries refused | slowest join |
+| --- | --- | --- |
+| 7e7cd2e, before the one exchange | 567 | 25 s |
+| 79c33f1 | 221 | 13 s |
+| with stragglers hedged | 0 | 1.2 s |
 
 ## Wrong guesses
 

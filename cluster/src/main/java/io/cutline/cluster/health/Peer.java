@@ -73,6 +73,7 @@ public final class Peer {
     private boolean listedDown;
     private boolean lagging;
     private long wellSinceNanos;
+    private long straggledNanos;
 
     private int openRequests;
     /** All of a request's time but its useful work. */
@@ -88,6 +89,7 @@ public final class Peer {
         heardNanos = probedNanos;
         // With a margin, for callers that read the clock before they first ask about this node.
         wellSinceNanos = clock.nanoTime() - 2 * PROBATION.toNanos();
+        straggledNanos = wellSinceNanos;
     }
 
     public synchronized boolean hasBeenWellFor(Duration time) {
@@ -157,6 +159,15 @@ public final class Peer {
     /** Notes time that was lost on a request to it. */
     public synchronized void delayed(long nanos) {
         delay.record(nanos, clock.nanoTime());
+    }
+
+    /** Notes that another node has overtaken it at a long task. A narrow link shows in no other way: it lets probes by promptly. */
+    public synchronized void straggled() {
+        straggledNanos = clock.nanoTime();
+    }
+
+    public synchronized boolean hasStraggled() {
+        return clock.nanoTime() - straggledNanos < SETTLING.toNanos();
     }
 
     /** Notes a call that got no reply. */

@@ -58,10 +58,18 @@ final class JoinTasks {
         private final Pipeline.Shards shards;
         private final List<String> nodes;
         private final long mostBytes;
+        private final Stragglers stragglers;
         /** How often a chunk came from a later node than the first, which may not even have been asked. */
         private int movedChunks;
 
-        Assignment(String name, PartitionedJoin join, Pipeline.Shards shards, List<String> nodes, long mostBytes) {
+        Assignment(
+                String name,
+                PartitionedJoin join,
+                Pipeline.Shards shards,
+                List<String> nodes,
+                long mostBytes,
+                Stragglers stragglers) {
+            this.stragglers = stragglers;
             this.name = name;
             this.join = join;
             this.shards = shards;
@@ -76,7 +84,14 @@ final class JoinTasks {
         @Override
         public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
             var task = new JoinTask(query, from(cursors), mostBytes);
-            return coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
+            var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
+            call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
+            return call;
+        }
+
+        @Override
+        public boolean isStraggling() {
+            return stragglers.includes(name);
         }
 
         @Override
@@ -212,6 +227,7 @@ final class JoinTasks {
         long mostBytes = coordinator.settings().queryMemoryBytes() / REPLY_SHARE / count;
         List<String> holders = holders(index);
         List<String> free = new ArrayList<>(holders);
+        var stragglers = new Stragglers(count, coordinator.host().scheduler()::nanoTime);
         List<Assignment> tasks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
             Pipeline.Shards range = new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
@@ -222,7 +238,7 @@ final class JoinTasks {
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
             String name = "Task " + (i + 1) + " of " + count + " of stage " + (partitionedJoin.table() + 1);
-            tasks.add(new Assignment(name, partitionedJoin, range, List.of(node, standIn), mostBytes));
+            tasks.add(new Assignment(name, partitionedJoin, range, List.of(node, standIn), mostBytes, stragglers));
         }
         return tasks;
     }

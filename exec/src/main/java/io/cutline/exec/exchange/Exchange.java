@@ -343,6 +343,7 @@ public final class Exchange<P> implements AutoCloseable {
         loser.abandon();
         if (loser.sentNanos - winner.sentNanos < 0) {
             loser.peer.delayed(age(loser));
+            loser.task.beaten();
         }
     }
 

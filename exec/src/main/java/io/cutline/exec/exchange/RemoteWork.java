@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Work of one split, which its sender can do itself if no other node will. Its {@link Exchange} then ends with cursors
- * {@link Exchange#unread}. A node that is slow but alive is waited for, since doing the work twice would add load just when
+ * {@link Exchange#unread}. A node that is slow but alive is waited for unless it straggles, since doing the work twice would add load just when
  * there is too much.
  *
  * @param <R> a reply. The node keeps no position between calls, so any call can be made again anywhere
@@ -32,6 +32,11 @@ public interface RemoteWork<R> {
     /** Where the work goes on after this reply. Empty if the node has declined it. */
     default Optional<List<ShardCursor>> remaining(R reply) {
         return Optional.of(List.of());
+    }
+
+    /** Whether the call under way has taken so much longer than others like it that the next node should be asked too. */
+    default boolean isStraggling() {
+        return false;
     }
 
     /** The memory that the reply takes while it waits for the reader. */

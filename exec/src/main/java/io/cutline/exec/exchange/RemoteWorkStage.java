@@ -5,11 +5,14 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.exchange.RemoteWork.Answer;
 import io.cutline.plan.physical.ShardCursor;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
-/** Gives {@link RemoteWork} to the first of its nodes that is not known to be silent. */
+/** Gives {@link RemoteWork} to the first of its nodes that is not known to be silent, and if possible has not straggled. */
 record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Route route, List<ShardCursor> cursors)
         implements Stage<Answer<R>> {
     @Override
@@ -40,13 +43,11 @@ record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Rout
 
     @Override
     public boolean assign(List<Split> splits, BiConsumer<String, List<Split>> send) {
-        for (String node : route.nodes()) {
-            if (!splits.isEmpty() && isWorthAsking(node, splits.getFirst())) {
-                send.accept(node, splits);
-                return true;
-            }
-        }
-        return false;
+        Optional<String> chosen = splits.stream()
+                .flatMap(split -> route.nodes().stream().filter(node -> isWorthAsking(node, split)))
+                .min(Comparator.comparing(node -> health.peer(node).hasStraggled()));
+        chosen.ifPresent(node -> send.accept(node, splits));
+        return chosen.isPresent();
     }
 
     private boolean isWorthAsking(String node, Split split) {
@@ -60,7 +61,7 @@ record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Rout
 
     @Override
     public Task<Answer<R>> send(String node, List<Split> splits, List<ShardCursor> from, int splitsLeft) {
-        return new Call<>(work, node, work.send(node, from));
+        return new Call<>(work, node, health.peer(node), work.send(node, from));
     }
 
     /** Rows may wait long for a slow reader. Those that there is no room for are made again when they are wanted. */
@@ -69,7 +70,38 @@ record RemoteWorkStage<R>(PeerHealth health, RemoteWork<R> work, RemoteWork.Rout
         return bytes == 0 || pages.trySet(pages.used() + bytes);
     }
 
-    private record Call<R>(RemoteWork<R> work, String node, CompletableFuture<R> reply) implements Task<Answer<R>> {
+    private static final class Call<R> implements Task<Answer<R>> {
+        private final RemoteWork<R> work;
+        private final String node;
+        private final Peer peer;
+        private final CompletableFuture<R> reply;
+        private boolean straggling;
+
+        Call(RemoteWork<R> work, String node, Peer peer, CompletableFuture<R> reply) {
+            this.work = work;
+            this.node = node;
+            this.peer = peer;
+            this.reply = reply;
+        }
+
+        @Override
+        public CompletableFuture<?> reply() {
+            return reply;
+        }
+
+        @Override
+        public OptionalLong patienceNanos() {
+            straggling = work.isStraggling();
+            return straggling ? OptionalLong.of(0) : OptionalLong.empty();
+        }
+
+        @Override
+        public void beaten() {
+            if (straggling) {
+                peer.straggled();
+            }
+        }
+
         @Override
         public Outcome<Answer<R>> outcome() {
             R given = reply.resultNow();

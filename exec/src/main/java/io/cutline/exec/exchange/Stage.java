@@ -73,6 +73,9 @@ interface Stage<P> {
             return false;
         }
 
+        /** One that was sent later has answered first. */
+        default void beaten() {}
+
         /** Its reply will not be read. */
         default void abandoned() {}
     }

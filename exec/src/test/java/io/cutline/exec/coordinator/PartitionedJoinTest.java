@@ -143,6 +143,13 @@ class PartitionedJoinTest {
     }
 
     @Test
+    void aTaskThatStragglesOnALiveNodeIsRunElsewhereToo() throws IOException {
+        start(64 << 20);
+        cluster.network.stall((node, request) -> node.equals("n1") && request instanceof JoinTask);
+        assertThat(tasksOf(JOIN, 18_000)).contains("Task 2 of 3 of stage 1, on n1, then n2:");
+    }
+
+    @Test
     void theCoordinatorRunsATaskThatNoOtherNodeAnswers() throws IOException {
         start(64 << 20);
         cluster.network.loseReplies((_, reply) -> reply instanceof JoinTask.Reply);

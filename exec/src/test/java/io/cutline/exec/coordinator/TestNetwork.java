@@ -20,6 +20,7 @@ public final class TestNetwork {
     private final Set<String> silent = ConcurrentHashMap.newKeySet();
     private volatile BiPredicate<String, Object> losesReply = (_, _) -> false;
     private volatile Predicate<Object> swallows = _ -> false;
+    private volatile BiPredicate<String, Object> stalls = (_, _) -> false;
     private volatile BiConsumer<String, Object> watcher = (_, _) -> {};
 
     /** The test is shown each request, with the node that it goes to. */
@@ -41,6 +42,11 @@ public final class TestNetwork {
         swallows = test;
     }
 
+    /** The test is asked about each request, with the node that it goes to. One that is stalled never ends. */
+    public void stall(BiPredicate<String, Object> test) {
+        stalls = test;
+    }
+
     /** The test is asked about each reply, with the node that made it. A lost one breaks the connection. */
     public void loseReplies(BiPredicate<String, Object> test) {
         losesReply = test;
@@ -56,7 +62,7 @@ public final class TestNetwork {
 
             @Override
             public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-                if (silent.contains(node) || swallows.test(request)) {
+                if (silent.contains(node) || stalls.test(node, request) || swallows.test(request)) {
                     return new CompletableFuture<>();
                 }
                 return dead.contains(node) || dead.contains(self)
