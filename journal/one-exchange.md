@@ -110,5 +110,7 @@ as few as the hedges. Only a node that has itself reported a failure gets none, 
 
 ## Left open
 
+- Six cold nodes on 8 cores, strained and with relays, refuse 13 to 56 queries some 10 to 14 s into the fault check, beginning before its first fault. That happened in all three runs of the new code (seed 302), and
+  in one of two of the old (303 but not 302). We did not find whether the exchange has a part in it.
 - The work of a join task that is declined for lack of room no longer counts in the query's statistics.
 - A fragment that shadow traffic leaves on a node waits for the sweep.
