@@ -71,6 +71,13 @@ over 300 MB of them off the heap, as intended. They do not come back until their
 the two million distinct words of one 15 MB document, while Lucene was flushing another with about 150 MB. We had guessed that flushes or Raft's cache would be
 the next culprit; Raft held 43 MB. That index now counts as part of its memtable, and leaves out long texts and whatever comes after 16 MB, which are searched word by word.
 
+After that fix another 380 rounds passed, seed 6512 four times among them, and two went wrong. **So the fuzzer can still end a node with a heap of 1 GB.**
+
+- Seed 6517, with the columns loaded: out of heap again, with no single culprit. About 190 MB were documents in memtables that readers held. A memtable
+  leaves its account when it is flushed, though a running scan keeps it. Another 150 MB or so was a flush, and 120 MB an update's buffers.
+- Seed 6750: a node froze for five minutes, until we ended it. One carrier thread used a whole core, and the JVM could not be attached to, as if it could not reach a safepoint. We
+  did not get that thread's stack.
+
 ## Settings
 
 Sixteen system properties were read in five classes, and a misspelt one did nothing. `NodeSetting` now lists them all, and a node refuses a name
@@ -79,6 +86,6 @@ or a value that it does not know. We did not make settings of the children's sha
 
 ## What is still open
 
-Parsing, Lucene's buffers, and Raft's log cache are in the 30% of slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
+The two failures above. Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the 30% of slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
 with dozens of them needs a smaller pool. An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
 A divided join does not drop its pages when its reader is idle; it only runs on into the file.
