@@ -237,6 +237,37 @@ Three tests that their authors had changed were checked too.
 - `RelayTest` went from under 385 requests to at most 22 more than an undisturbed twin, now 388. That is tighter on what a fault costs, but
   no longer bounded the healthy scan. The twin must now stay under 385.
 
+## Projections, the scheduler, idle cursors and paced checkpoints
+
+A short reading by someone who wrote none of them, looking only for wrong answers, lost writes, crashes and hangs. It found none of those, and one query that failed.
+
+**Found.** `EXPLAIN` failed with an internal error on a node whose own replicas could not serve the cut. Its sample then went through an exchange, which made the
+node's own page on the caller's thread, and since the scheduler came only a task can do that. `EngineTest.aNodeWhoseOwnReplicasCannotServeStillExplains` failed before the fix.
+
+**Two tests were added,** and each was seen to fail on a planted bug.
+
+- `ScanTaskTest` holds one key batch back until the last has given its rows, and then overflows it. It fails if the worker takes rows as they come, or uses no `KeyBatchOrder`.
+- `IdleCursorsTest` now kills a node while a cursor lies idle. It fails if the rewind forgets the pages that it drops.
+
+`ProjectionPropertyTest` also passed 120 new seeds, from 9000. The rest is argument:
+
+| attack | why it fails |
+| --- | --- |
+| A scan or a write touches a projection that was dropped | Scans are counted, the count never rises from 0, and freeing takes the lock under which writes are followed. A closed arena would throw, and not crash |
+| A stamp hides a row from an older cut | An epoch is settled only for readers at or past all its writes. A reader older than the build is refused |
+| A shard reopens, or arrives by snapshot, under its old number | Members are known by identity, so it is read from its segments |
+| A value outside the packed range, or a range of 64 bits | Later rows go to the second run, which is not packed. A wide field starts on a byte. Offsets are longs |
+| A reader meets a dictionary as it grows | The table is filled again in order of code, so a later code still marks a slot that was free |
+| A task gives up its core under a lock that others take | Of the locks in `exec`, `view` and the shards' scans, only a view's is held at a checkpoint, and others wait for it without a core |
+| A cancelled query keeps its ticket or its place | It still runs as far as its first checkpoint, and leaves its place in a `finally`. The ticket closes with the statement |
+| Spooled rows overtake others, or a rewind skips a page | Only the oldest batch is spooled, and spooled blocks are read first. A rewind takes each shard's earliest cursor among the pages not yet given |
+| Overlapping checkpoints free too much of a log | A round waits for its groups, so no group overlaps itself. The position is taken before the commits, and recorded after them |
+| Part of a snapshot is installed | The install names every file's size, and a failed sync stops it |
+
+**Not read:** Ratis's own closing (of `Applier.close`, only our side), the windows and rates of admission, and how segments load their columns. Nothing was run with threads
+racing on a projection, or with more than 2^31 bytes. Group commit (4b5f34f), and the Raft and planner parts of learners (96f65a3), had a short reading by
+another who did not write them, who found nothing.
+
 ## The known traps, and their tests
 
 | trap | test |
