@@ -76,7 +76,8 @@ After that fix another 380 rounds passed, seed 6512 four times among them, and t
 - Seed 6517, with the columns loaded: out of heap again, with no single culprit. About 190 MB were documents in memtables that readers held. A memtable
   leaves its account when it is flushed, though a running scan keeps it. Another 150 MB or so was a flush, and 120 MB an update's buffers.
 - Seed 6750: a node froze for five minutes, until we ended it. One carrier thread used a whole core, and the JVM could not be attached to, as if it could not reach a safepoint. We
-  did not get that thread's stack.
+  did not get that thread's stack. That seed has a `strpos` in a text of 15 MB of `x`, and `String.indexOf` is quadratic on a long near miss and has no safepoint. So
+  `strpos` now finds a long needle in one pass. That this was the cause is a guess: the seed was not run again. `replace`, `split_part` and `LIKE` still use `indexOf`.
 
 ## Settings
 

@@ -78,7 +78,7 @@ public final class Strings {
     }
 
     public static long position(String text, String part) {
-        int index = text.indexOf(part);
+        int index = new Needle(part).find(text, 0);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     }
 
