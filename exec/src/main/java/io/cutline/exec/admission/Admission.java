@@ -37,6 +37,7 @@ public final class Admission {
     /** Less, since a heavy task waits this long for each of its many slices, and a few such tasks keep the cores busy. */
     private static final double HEAVY_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
+    private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
     private static final int SHAPES_KEPT = 4096;
@@ -77,8 +78,8 @@ public final class Admission {
         this.ownDelay = ownDelay;
         this.waitingForMemory = waitingForMemory;
         int least = Math.max(LEAST_WINDOW, cores);
-        shortLane = new Lane(new Window(8 * least));
-        longLane = new Lane(new Window(2 * least));
+        shortLane = new Lane(new Window(8 * least, Duration.ZERO));
+        longLane = new Lane(new Window(2 * least, LONG_CAUTION));
         adjustedNanos = now();
     }
 

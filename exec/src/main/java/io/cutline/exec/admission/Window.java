@@ -13,14 +13,24 @@ final class Window {
     /** Longer queues narrow it no faster, so that one pause does not close it. */
     private static final double MOST_LOAD = 4;
 
+    /** How many times more slowly it widens while it is cautious. */
+    private static final double CAUTION = 10;
+
     /** No client port takes more connections. */
     private static final int MOST = 8192;
 
     private final int resting;
+    private final long cautionNanos;
     private double size;
+    private long cautionLeftNanos;
 
-    /** @param resting what it returns to when it holds nobody back, so that a burst or a fault finds room */
-    Window(int resting) {
+    /**
+     * @param resting what it returns to when it holds nobody back, so that a burst or a fault finds room
+     * @param caution for how long after it has heard of a long queue it widens only slowly. Word of a queue comes with replies,
+     *     so where those take long, hearing of none proves little
+     */
+    Window(int resting, Duration caution) {
+        cautionNanos = caution.toNanos();
         this.resting = resting;
         size = resting;
     }
@@ -28,6 +38,10 @@ final class Window {
     /** @param load the queue delay, as a multiple of its target */
     void adjust(double load, int least, int running, long elapsedNanos) {
         double slack = 1 - Math.min(load, MOST_LOAD);
+        cautionLeftNanos = slack < 0 ? cautionNanos : Math.max(0, cautionLeftNanos - elapsedNanos);
+        if (slack > 0 && cautionLeftNanos > 0) {
+            slack /= CAUTION;
+        }
         double most = Math.clamp(2L * running, resting, MOST);
         size = Math.clamp(size * Math.pow(2, slack * Math.min(1, elapsedNanos / DOUBLING_NANOS)), least, most);
     }

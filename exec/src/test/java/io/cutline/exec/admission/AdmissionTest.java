@@ -46,6 +46,17 @@ class AdmissionTest {
     }
 
     @Test
+    void theLongWindowStaysNarrowWhileRepliesFromQueuedWorkersAreStillOnTheirWay() {
+        delay = FULL;
+        enter(500, Duration.ZERO);
+        sim.run(Duration.ofSeconds(1));
+        int narrow = admission.longWindow();
+        delay = QueueDelay.NONE;
+        sim.run(Duration.ofMillis(600));
+        assertThat(admission.longWindow()).isLessThan(2 * narrow + 2);
+    }
+
+    @Test
     void queriesWhoseClientsStopReadingTakeNoRoom() {
         delay = FULL;
         List<Ticket> tickets = enter(100, Duration.ZERO);
