@@ -33,14 +33,14 @@ Raft, cuts and writes are not on the scheduler. They keep their share because qu
 
 [`Admission`](../exec/src/main/java/io/cutline/exec/admission/Admission.java) is asked before a statement takes a cut, and before it is planned unless the client prepares it first.
 Each reply says how long the oldest light task and the oldest heavy task on that worker have waited for a core. The window narrows while the worst node but one is above
-7 ms, and widens while it is below. It moves with time and not with answers, so queries that are stuck on a lost shard widen it, where they would fill a fixed one.
+7 ms (2 for heavy work), and widens while it is below. It moves with time and not with answers, so queries that are stuck on a lost shard widen it, where they would fill a fixed one.
 
 Memory still has a queue behind the door ([`BigQueries`](../exec/src/main/java/io/cutline/exec/admission/BigQueries.java), with the rules of [big joins](big-joins.md)). Cores are no
 measure of memory, and nobody knows what a query needs until it runs. While anything waits there, the door's window for long queries narrows.
 
 ### In order of arrival, or newest first
 
-Both ran in [the simulation](../exec/src/test/java/io/cutline/exec/admission/NoCollapseTest.java): six nodes of four cores and a capacity of 1,553 queries a second. One seed of four is shown, in ms.
+Both ran in [the simulation](../exec/src/test/java/io/cutline/exec/admission/NoCollapseTest.java): six nodes of four cores and a capacity of 1,553 queries a second. One seed of each is shown, in ms, from before guesses 5 to 8 below were mended.
 "Newest first" is adaptive LIFO: it serves the newest once the queue is 100 ms long, and lets the old ones time out.
 
 | | offered | answers a second | their p50 | their p99 | refusals' p50 | 1,000 clients that each wait for their answer |
@@ -58,7 +58,7 @@ would starve; with a quarter each kept two thirds of its rate at five times capa
 
 ### Wrong guesses
 
-The first four were found by the simulation, the next two by the fault check.
+The first four were found by the simulation, and the rest on real nodes, mostly by `check --faults query-flood`, which allows a p99 of 4 s.
 
 1. **The long queries' window heard only the heavy delay.** At the start of a flood everything is slow, so a shape of light tasks was taken for long. Its window then heard of no queue and grew without
    end: a quarter of the capacity was answered, after up to 75 s. It now hears both.
@@ -67,8 +67,46 @@ The first four were found by the simulation, the next two by the fault check.
 4. **Coordinators would share the workers by themselves.** They all hear the same delay, so a window that was small by chance stayed small, and clients piled up behind it and were refused. A node whose queries
    have waited longer now tolerates a longer delay.
 5. **Heavy work could wait 35 ms, and later 70, for a slice.** That is dozens of heavy threads on a node, each at a few percent of a core. In the check's flood, 144 of 2,294 joins that take half a second
-   got no answer in 10 s. Both delays have the same target now.
+   got no answer in 10 s. With a target of 7 ms the p99 was still 8 s.
 6. **A queue's pace predicts its wait.** Not on nodes that have just started: they refused at once, on the pace of their first seconds. A query is now refused at once only after another has waited in vain, or
    behind 256 others.
+7. **What was left of that p99 came from ignoring the worst node.** The long queries' window now heeds its own node too, and a shape of much CPU stays long however fast it ran (the simulation showed it changing
+   lanes). That gave 6.4 s, and a heavy target of 2 ms gave 3.9 s and 4.4 s on two seeds.
+8. **Silence means empty queues.** Only watching the gauges showed the rest: a window went from 4 to 55 in under a second, while its queries sat on other nodes that had yet to reply. It now widens ten times more slowly
+   for 2 s after it has heard of a queue. The seed that gave 4.4 s then gave 3.2.
 
-The simulation also fails with a door that never refuses (the old policy), with one that hears of no delay, and with one that heeds the very worst node.
+### A cold start is not an overload
+
+After a first load, nodes whose code was not yet compiled refused 534 of the first 3,000 joins at 300 a second, a load that they served with ease ten seconds later. For its first seconds that cannot be told from a flood.
+So [`ColdStart`](../exec/src/main/java/io/cutline/exec/admission/ColdStart.java) lets a query whose wait is up begin all the same, only in the first 10 s that a fresh node has a queue, and only up to about 6 s of backlog. On the
+machines below, with no ahead-of-time cache, refusals went from 54 to none (one run each), and the p99 of those 10 s was 2.6 s. The price is that a real flood of a fresh cluster is answered late for that long.
+
+### The simulation
+
+It fails with a door that never refuses (the old policy), with one that hears of no delay, and with one that heeds the very worst node.
+
+## On real machines
+
+Six machines of four cores and a generator of eight, `standard`, 20,000 writes a second, 6,000 connections, 300 joins a second with a surge of one minute. One run each, and a sample of each run's answers was replayed and right.
+The machines were shared, and far noisier for "after", when some lost a fifth of their time to their host. "Before" is 7789aef. "After" is 7644bde, which also has a new exchange, write path and projections,
+so the rise in rate is not the scheduler's alone.
+
+| offered | | answers a second | their p99 | refused | unanswered | writes saved | from 5 s after: p50, p99 | before the surge: p50, p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3,000 | before | 1,460 | 53 s | 0 | 0 | 100% | 44 s, 49 s | 10 ms, 1,053 ms |
+| | after | 1,803 | 2.1 s | 68,964 | 0 | 100% | 24 ms, 231 ms | 12 ms, 122 ms |
+| 7,500 | before | 1,374 | 72 s | 0 | 262,212 | 100% | 52 s, 56 s | 19 ms, 779 ms |
+| | after | 1,775 | 2.1 s | 341,782 | 0 | 100% | 23 ms, 299 ms | 16 ms, 135 ms |
+
+The unanswered found no free connection in the generator. At 7,500 each kind kept over 60% of its share of 1,500 a second: `spend` 284 of 375, `threeway` 56 of 75, `idle` 20 of 29. The p99 before and after a surge is mostly
+that of a generator with 6,000 threads. By the nodes' own clocks the mean was 8 to 14 ms before, and 7 to 16 ms after. Elections were not counted.
+
+- **At 300 joins a second the scheduler changes nothing.** The commits just before and after it ran side by side on those machines, twice: p50 13.4 and 13.9 ms against 14.1 and 13.4, p99 53 and 112 against 67 and 106, and the same CPU.
+- **900 idle cursors:** p50 8.2 ms and p99 31 beside them, 8.6 and 34 without.
+- **A light join costs no less than it did.** In a profile of one node in the surge, tasks took 44% of its CPU, and half of that was scanning columns. Waking threads took under 2%, so there was little to gain from fewer hand-overs.
+
+## Not done
+
+- Light queries beside joins of 2,000,000 keys were only simulated.
+- A backlog that is left by an outage of several nodes, and takes over 2 s to clear, is refused like any other.
+- Planning, and encoding rows for a client, run on their own threads and not on the scheduler.
