@@ -1,5 +1,7 @@
 # Reuse across cuts
 
+*Askers no longer wait for builds, or for slow patches: see [views in the background](views-in-the-background.md).*
+
 ## The problem
 
 At Harborline's real size one dashboard reads millions of orders, and asks the same again a second later, when a few thousand
