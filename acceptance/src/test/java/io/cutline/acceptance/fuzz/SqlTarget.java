@@ -4,7 +4,13 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.memory.Memory;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.exec.Engine;
+import io.cutline.exec.Execution;
+import io.cutline.exec.admission.Admission;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import io.cutline.sql.session.SqlService;
@@ -16,7 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
-/** One statement, from the lexer to its plan. It is not run, so it needs neither cuts nor an engine. */
+/** One statement, from the lexer to its plan. It is not run, so it needs no cuts, and of an engine only the memory. */
 final class SqlTarget implements Target, Catalog {
     private final ClusterState state = new ClusterState(
             1,
@@ -33,7 +39,36 @@ final class SqlTarget implements Target, Catalog {
                                     Victim.MAPPING,
                                     List.of()))));
     private final Sessions sessions =
-            new SqlService(this, null, null, new ThreadScheduler("sql"), InstantSource.system());
+            new SqlService(this, null, new MemoryOnly(), new ThreadScheduler("sql"), InstantSource.system());
+
+    private static final class MemoryOnly implements Engine {
+        private final MemoryPool pool = MemoryPool.withLimits(Map.of());
+
+        @Override
+        public MemoryPool pool() {
+            return pool;
+        }
+
+        @Override
+        public Memory newAccount() {
+            return Memory.of(pool.child(MemoryUse.QUERIES));
+        }
+
+        @Override
+        public Admission admission() {
+            throw new AssertionError("preparing a statement admits no query");
+        }
+
+        @Override
+        public Execution start(Query query) {
+            throw new AssertionError("preparing a statement runs no query");
+        }
+
+        @Override
+        public List<String> explain(Query query) {
+            throw new AssertionError("preparing a statement runs no query");
+        }
+    }
 
     @Override
     public void feed(byte[] input) {
