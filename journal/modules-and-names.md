@@ -67,3 +67,7 @@ thing, and so does a pipeline's `Step`.
 The renaming was done by a throwaway script that resolved each class by its imports and replaced words inside identifiers and comments,
 so that it could be run again on top of the fixes that were landing meanwhile. Its risk was two names becoming one, where a local
 variable would silently hide a field. It listed every such meeting, and each was read.
+
+Two things went wrong all the same. It took *copy* for a noun everywhere, so seven places in the documents said such things as "`\replica`" for psql's
+`\copy`, until we read its changes word by word. And writing a second entry point for `tools` dropped the refusal of URLs as paths, which had landed
+meanwhile. `BackupTest` caught that.

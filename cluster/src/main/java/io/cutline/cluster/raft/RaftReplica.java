@@ -38,7 +38,7 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
     Role role();
 
-    /** The recorded members, and where they are moving. A replica that has just started calls no roll until it is told. */
+    /** The recorded members, and where they are moving. A replica that has just started holds no recovery election until it is told. */
     void expectMembers(List<String> members, List<String> target);
 
     /**

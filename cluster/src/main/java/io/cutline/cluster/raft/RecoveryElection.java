@@ -43,7 +43,7 @@ final class RecoveryElection {
 
     private static final long SHORTEST_PAUSE_MILLIS = 20;
     private static final long LONGEST_PAUSE_MILLIS = 400;
-    /** Long enough for the chosen replica to take office, before it would call the roll again. */
+    /** Long enough for the chosen replica to take office, before it would hold another election. */
     private static final Duration INAUGURATION = Duration.ofSeconds(4);
 
     private static final Comparator<Map.Entry<String, RecoveryGate.Report>> BY_LOG_POSITION =

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * Decides what one replica may do in its group. Only the term of its last promise is stored: each start begins in doubt.
+ * Decides what one replica may do in its group. Only the term of its last promise is stored: after each start it is recovering.
  *
  * <pre>
  * Recovering ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
