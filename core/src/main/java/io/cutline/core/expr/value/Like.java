@@ -3,7 +3,7 @@ package io.cutline.core.expr.value;
 import io.cutline.core.ErrorCode;
 import java.util.Arrays;
 
-/** A LIKE pattern whose escape character is the backslash. Matching takes at most text times pattern steps. */
+/** A LIKE pattern whose escape character is the backslash. Matching is linear, except that a piece after a {@code %} that has a {@code _} may take its length times the text's. */
 public final class Like {
     private static final int ANY_ONE = -1;
     private static final int ANY_RUN = -2;
@@ -79,8 +79,9 @@ public final class Like {
     }
 
     public boolean matches(String text) {
-        if (!ignoreCase) {
-            return text.contains(clue) && matchesExactly(text);
+        if (!ignoreCase || clue.length() > Needle.LONGEST_PLAIN) {
+            String folded = ignoreCase ? Strings.lower(text) : text;
+            return Needle.find(folded, clue, 0) >= 0 && matchesExactly(folded);
         }
         boolean possible = clue.isEmpty()
                 || hasClueFrom(clue.charAt(0), text)
@@ -112,6 +113,18 @@ public final class Like {
                 if (token == tokens.length) {
                     return true;
                 }
+                String piece = longPieceAt(token);
+                if (piece != null) {
+                    token += piece.codePointCount(0, piece.length());
+                    if (token == tokens.length) {
+                        return text.length() - piece.length() >= position && text.endsWith(piece);
+                    }
+                    int found = Needle.find(text, piece, position);
+                    if (found < 0) {
+                        return false;
+                    }
+                    position = found + piece.length();
+                }
             } else if (token < tokens.length && accepts(tokens[token], character)) {
                 token++;
                 position += Character.charCount(character);
@@ -127,6 +140,19 @@ public final class Like {
             token++;
         }
         return token == tokens.length;
+    }
+
+    /** The characters from here to the next {@code %} or the end. Null if they are few, or if a marker is among them. */
+    private String longPieceAt(int start) {
+        if (clue.length() <= Needle.LONGEST_PLAIN) {
+            return null;
+        }
+        int end = start;
+        while (end < tokens.length && tokens[end] >= 0) {
+            end++;
+        }
+        boolean whole = end == tokens.length || tokens[end] == ANY_RUN;
+        return whole && end - start > Needle.LONGEST_PLAIN ? new String(tokens, start, end - start) : null;
     }
 
     private static boolean accepts(int token, int character) {

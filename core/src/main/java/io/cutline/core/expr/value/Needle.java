@@ -1,50 +1,42 @@
 package io.cutline.core.expr.value;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 /**
- * A text to search for. {@link String#indexOf} can take the product of the two lengths, and holds up every collection meanwhile,
- * which stops the whole node. So a long needle is found by the method of Knuth, Morris and Pratt.
+ * The search for one text in another. {@link String#indexOf} can take the product of the two lengths, and holds up every collection
+ * meanwhile, which stops the whole node. So a long needle is found by a rolling hash, after Karp and Rabin, which needs no memory.
  */
 final class Needle {
-    private static final int LONGEST_PLAIN = 64;
+    static final int LONGEST_PLAIN = 64;
 
-    private final String part;
+    private static final long PRIME = Integer.MAX_VALUE;
 
-    /** For each prefix, the length of its longest proper prefix that is also its suffix. Null until a long search needs it. */
-    private int[] borders;
-
-    Needle(String part) {
-        this.part = part;
-    }
-
-    private boolean isLong() {
-        return part.length() > LONGEST_PLAIN;
-    }
+    private Needle() {}
 
     /** Equals {@code text.indexOf(part, from)}. */
-    int find(String text, int from) {
-        if (!isLong() || text.length() - from - part.length() < LONGEST_PLAIN) {
+    static int find(String text, String part, int from) {
+        int length = part.length();
+        if (length <= LONGEST_PLAIN || text.length() - from - length < LONGEST_PLAIN) {
             return text.indexOf(part, from);
         }
-        if (borders == null) {
-            borders = new int[part.length()];
-            for (int at = 1; at < borders.length; at++) {
-                borders[at] = extend(borders[at - 1], part.charAt(at));
+        // Drawn anew, so that no text can be made to collide.
+        long base = ThreadLocalRandom.current().nextLong(2, PRIME);
+        long wanted = 0;
+        long window = 0;
+        long leavingWeight = 1;
+        for (int i = 0; i < length; i++) {
+            wanted = (wanted * base + part.charAt(i)) % PRIME;
+            window = (window * base + text.charAt(from + i)) % PRIME;
+            leavingWeight = leavingWeight * base % PRIME;
+        }
+        for (int at = from; ; at++) {
+            if (window == wanted && text.startsWith(part, at)) {
+                return at;
             }
-        }
-        for (int at = from, matched = 0; at < text.length(); at++) {
-            matched = extend(matched, text.charAt(at));
-            if (matched == part.length()) {
-                return at + 1 - matched;
+            if (at + length == text.length()) {
+                return -1;
             }
+            window = (window * base + text.charAt(at + length) + (PRIME - leavingWeight) * text.charAt(at)) % PRIME;
         }
-        return -1;
-    }
-
-    private int extend(int matched, char next) {
-        int length = matched;
-        while (length > 0 && part.charAt(length) != next) {
-            length = borders[length - 1];
-        }
-        return part.charAt(length) == next ? length + 1 : 0;
     }
 }

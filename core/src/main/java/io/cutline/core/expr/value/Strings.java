@@ -4,7 +4,9 @@ import io.cutline.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.function.IntPredicate;
 
 /** Text functions. Positions count code points from 1, and under the C collation only ASCII letters have a case. */
 public final class Strings {
@@ -78,20 +80,30 @@ public final class Strings {
     }
 
     public static long position(String text, String part) {
-        int index = new Needle(part).find(text, 0);
+        int index = Needle.find(text, part, 0);
         return index < 0 ? 0 : text.codePointCount(0, index) + 1;
     }
 
     public static String trim(String text, String characters, boolean leading, boolean trailing) {
         int begin = 0;
         int end = text.length();
-        while (leading && begin < end && characters.indexOf(text.codePointAt(begin)) >= 0) {
+        IntPredicate trimmed = anyOf(characters);
+        while (leading && begin < end && trimmed.test(text.codePointAt(begin))) {
             begin = text.offsetByCodePoints(begin, 1);
         }
-        while (trailing && begin < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trailing && begin < end && trimmed.test(text.codePointBefore(end))) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(begin, end);
+    }
+
+    private static IntPredicate anyOf(String characters) {
+        if (characters.length() <= Needle.LONGEST_PLAIN) {
+            return character -> characters.indexOf(character) >= 0;
+        }
+        BitSet set = new BitSet();
+        characters.codePoints().forEach(set::set);
+        return set::get;
     }
 
     public static String pad(String text, long length, String fill, boolean leading) {
@@ -109,7 +121,17 @@ public final class Strings {
     }
 
     public static String replace(String text, String from, String to) {
-        return from.isEmpty() ? text : text.replace(from, to);
+        if (from.length() <= Needle.LONGEST_PLAIN) {
+            return from.isEmpty() ? text : text.replace(from, to);
+        }
+        long length = text.length() + occurrences(text, from) * (to.length() - from.length());
+        StringBuilder result = new StringBuilder(Math.toIntExact(length));
+        int begin = 0;
+        for (int at = Needle.find(text, from, 0); at >= 0; at = Needle.find(text, from, begin)) {
+            result.append(text, begin, at).append(to);
+            begin = at + from.length();
+        }
+        return result.append(text, begin, text.length()).toString();
     }
 
     /** How many characters {@link #replace} adds, or 0. */
@@ -138,15 +160,17 @@ public final class Strings {
         }
         int begin = 0;
         for (long passed = 0; passed < index; passed++) {
-            begin = text.indexOf(separator, begin) + separator.length();
+            begin = Needle.find(text, separator, begin) + separator.length();
         }
-        return text.substring(begin, index == separators ? text.length() : text.indexOf(separator, begin));
+        return text.substring(begin, index == separators ? text.length() : Needle.find(text, separator, begin));
     }
 
     /** Those that do not overlap, from the left. An empty part has none. */
     private static long occurrences(String text, String part) {
         long count = 0;
-        for (int at = part.isEmpty() ? -1 : text.indexOf(part); at >= 0; at = text.indexOf(part, at + part.length())) {
+        for (int at = part.isEmpty() ? -1 : Needle.find(text, part, 0);
+                at >= 0;
+                at = Needle.find(text, part, at + part.length())) {
             count++;
         }
         return count;

@@ -27,6 +27,24 @@ class LikeTest {
                 .isFalse();
     }
 
+    @Test
+    void agreesWithARegularExpressionOnLongPieces() {
+        String run = "a".repeat(70);
+        List<String> texts = strings(List.of(run, "a", "😀"), 4);
+        for (String pattern : strings(List.of(run, "😀", "%", "_"), 4)) {
+            Like like = Like.compile(pattern, false);
+            Like ilike = Like.compile(Strings.upper(pattern), true);
+            Predicate<String> regex = Pattern.compile(pattern.replace("_", ".").replace("%", ".*"))
+                    .asMatchPredicate();
+            for (String text : texts) {
+                boolean expected = regex.test(text);
+                assertThat(List.of(like.matches(text), ilike.matches(Strings.upper(text))))
+                        .as("%s LIKE %s", text, pattern)
+                        .isEqualTo(List.of(expected, expected));
+            }
+        }
+    }
+
     private static List<String> strings(List<String> alphabet, int maxLength) {
         List<String> all = new ArrayList<>(List.of(""));
         if (maxLength > 0) {

@@ -16,14 +16,19 @@ class NeedleTest {
             String part = letters.substring(begin, begin + random.nextInt(200));
             String text = letters.substring(random.nextInt(100));
             int from = random.nextInt(300);
-            assertThat(new Needle(part).find(text, from)).isEqualTo(text.indexOf(part, from));
+            assertThat(Needle.find(text, part, from)).isEqualTo(text.indexOf(part, from));
+            if (!part.isEmpty()) {
+                assertThat(Strings.replace(text, part, "é")).isEqualTo(text.replace(part, "é"));
+                String[] fields = text.split(part, -1);
+                assertThat(Strings.splitPart(text, part, -1)).isEqualTo(fields[fields.length - 1]);
+            }
         }
     }
 
     /** With {@code indexOf} this takes hours. */
     @Test
     void aLongNearMissEverywhereIsOnePass() {
-        assertThat(new Needle("x".repeat(1_000_000) + "y").find("x".repeat(15_000_000), 0))
+        assertThat(Needle.find("x".repeat(15_000_000), "x".repeat(1_000_000) + "y", 0))
                 .isEqualTo(-1);
     }
 }
