@@ -165,6 +165,21 @@ These are the changes from c8af770 to 7789aef.
 One new short run was weak as first written. With faults of 3 s, the absent node was back before the deletion was done, and the nodes of c8af770 passed both `recreate`
 faults. The node now stays away until the index has been made again, for up to 20 s, and those nodes fail.
 
+These are the changes from 7789aef to 00d821c. They were judged by reading, unless a run is named.
+
+| change | verdict |
+| --- | --- |
+| `ResendSimulationTest` shares entries | As strict. The old stories keep their one shard, their faults, their seeds and their assertions. The new ones demand that some entry was in fact shared. In those, only the lone client's writes are read back, and only the first shard gets ahead of its checkpoint. |
+| `PlacementPlannerTest` has learners | As strict. A group may now lose a voter, but only one at a time, and only down to what its index asks for. In the old histories that number never changes, so such a plan still fails. The limit on arrivals counts learners too. |
+| `ModelRaft`, `RecoveryStory`, `MovingStory` | The same without learners: no draw is added, so a seed tells the same story. A disk may be lost only while a *voter* keeps what is committed, which in the old stories is every node. Two new planted bugs must be caught. `feedLearners` is a model of `LearnerFeed`, so the real one is left to `LearnerTest`, `LearnersTest` and `change-replicas`. |
+| `SimulatedScans` | Stricter. A worker now refuses a shard that it does not hold. Queues and overload are off unless a story asks. |
+| `ViewTest`'s build that is given up | As strict. It no longer sees the reason, since no asker waits for a build. So we took the deadline out of `ViewEntry`, and it failed. It now also demands that the memory is first taken and then given back. |
+| `ConcurrencyLimiterTest` is `AdmissionTest` | Stricter. Both stories are there, the second with 500 queries in place of 100. |
+| `CoresTest` is in `RunQueueTest` | As strict. The same story, without threads. `CpuSchedulerTest` has the threads. |
+| `CrowdingTest`, `EngineTest` | The same assertions, less the one on `max_queued_queries`, a setting that is gone. The stalled reader no longer holds a node's only place, so that story rests on a gauge, and on `AdmissionTest`. |
+| The `recreate` faults last longer | Stricter. The absence is never shorter than it was, and what is judged is the same. If making the index again takes over 20 s and longer than the fault, the node is back first, and nothing says that the fault showed little. |
+| `TimingRules.percentile` gives 0 for no samples | **Weaker.** It used to throw. A spell in which no join or bulk was sent kept promise 9, and one with no timed write kept promise 8. The clients' loops are open, so that takes a rate near 0, or a client that has died. Such a spell is now a violation: two doctored records passed before, and fail now. |
+
 ## What was wrong with the check
 
 - When a cluster did not recover, the record was judged while writes were still under way. With seed 62 a `GET` and a query had

@@ -81,6 +81,7 @@ record OverloadRules(Events events, Findings findings) {
 
     private void usualClients(String name, Event.Flood flood) {
         Predicate<Span> during = sentWithin(flood.from(), flood.to());
+        witnessed("beside the " + name, during);
         noFailure(
                 "beside the " + name,
                 queries()
@@ -113,6 +114,7 @@ record OverloadRules(Events events, Findings findings) {
 
     /** Nothing fails or is refused, cuts are made, and joins and bulks take little longer than while healthy. */
     private void unharmed(String when, Predicate<Span> judged, Predicate<Span> timed) {
+        witnessed(when, timed);
         noFailure(
                 when,
                 Stream.concat(queries(), bulks())
@@ -122,6 +124,16 @@ record OverloadRules(Events events, Findings findings) {
         check("spells of cuts", oldest <= OLDEST_CUT_MILLIS, "%s: oldest cut %,d ms".formatted(when, oldest));
         asFast(when + ", joins", joins().map(Request::span).toList(), timed);
         asFast(when + ", bulks", bulks().map(Request::span).toList(), timed);
+    }
+
+    /** A spell without requests would keep every rule. */
+    private void witnessed(String when, Predicate<Span> spell) {
+        findings.check(
+                Promise.NO_COLLAPSE,
+                "spells with requests",
+                joins().map(Request::span).anyMatch(spell)
+                        && bulks().map(Request::span).anyMatch(spell),
+                () -> when + ": no joins or no bulks were sent, so nothing can be judged");
     }
 
     private void asFast(String what, List<Span> all, Predicate<Span> timed) {

@@ -99,7 +99,9 @@ record TimingRules(Events events, Findings findings) {
         findings.check(
                 Promise.INDEPENDENT_SHARDS,
                 "spells of timed writes",
-                median <= medianBefore + MEDIAN_SLACK_MILLIS && p90 <= p90Before + P90_SLACK_MILLIS,
+                !times.during().isEmpty()
+                        && median <= medianBefore + MEDIAN_SLACK_MILLIS
+                        && p90 <= p90Before + P90_SLACK_MILLIS,
                 () -> line);
     }
 

@@ -76,7 +76,10 @@ class JudgeTest {
             new Event.FailedRead(span(51_000), Mode.REFRESH, "53000 a probe may be refused"),
             new Event.Bulk(span(51_000), 100, true),
             join(57_000, 100, 100),
+            new Event.Bulk(span(57_000), 100, true),
             join(71_000, 3_000, 100),
+            join(73_000, 100, 100),
+            new Event.Bulk(span(73_000), 100, true),
             new Event.Trial(Promise.SCHEMA, "new indices", 1, List.of()),
             new Event.Trial(Promise.RECOVERS, "faults", 1, List.of()));
 
@@ -156,6 +159,11 @@ class JudgeTest {
                 lie(Promise.NO_COLLAPSE, "they slow a large query", stalledClients(121, Optional.empty())),
                 lie(Promise.NO_COLLAPSE, "they fail a large query", stalledClients(10, Optional.of("no memory"))),
                 lie(Promise.NO_COLLAPSE, "stalled clients slow others", join(73_000, 101, 100)),
+                lie(
+                        Promise.NO_COLLAPSE,
+                        "nobody was there to be harmed",
+                        new Event.StalledClients(nanos(77_000), nanos(78_000), nanos(79_000), List.of(), List.of())),
+                lie(Promise.INDEPENDENT_SHARDS, "no write was timed", new Event.WriteTimes(1, List.of(), List.of())),
                 lie(Promise.REPEATABLE_READ, "40001 while healthy", new Event.Uncovered(span(3_000), 300, "no")),
                 lie(Promise.NO_STALE_VOICE, "doubtful copies answer", get(21_500, A2, 2, false)),
                 lie(
