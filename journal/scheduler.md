@@ -78,8 +78,20 @@ The first four were found by the simulation, and the rest on real nodes, mostly 
 ### A cold start is not an overload
 
 After a first load, nodes whose code was not yet compiled refused 534 of the first 3,000 joins at 300 a second, a load that they served with ease ten seconds later. For its first seconds that cannot be told from a flood.
-So [`ColdStart`](../exec/src/main/java/io/cutline/exec/admission/ColdStart.java) lets a query whose wait is up begin all the same, only in the first 10 s that a fresh node has a queue, and only up to about 6 s of backlog. On the
+So [`ColdStart`](../exec/src/main/java/io/cutline/exec/admission/ColdStart.java) lets a query whose wait is up begin all the same, at first only in the first 10 s that a fresh node has a queue, and only up to about 6 s of backlog. On the
 machines below, with no ahead-of-time cache, refusals went from 54 to none (one run each), and the p99 of those 10 s was 2.6 s. The price is that a real flood of a fresh cluster is answered late for that long.
+
+### What 200 seeds found
+
+The stories had been run with four seeds. With the 200 of CI, two failed.
+
+- **Fresh nodes refused some queries, on 37 seeds.** All had come just after the 10 s were over, when the nodes were already gaining on their backlog. The exception now goes on until the queue has
+  emptied or the bound on the backlog is met. A heavy flood meets that bound early, so it gets no more than before. A slight one is answered late for longer.
+- **A query waited up to 235 ms behind stuck ones, on 8 seeds.** Stuck queries that changed lanes filled the long window faster than it could double, although every core was idle. One that changes lanes now
+  brings its room along, unless a queue has been heard of in the last 2 s.
+
+Real nodes had also refused queries at a light load just after an outage. A new story showed how that can happen: the stuck queries all go on at once, the window closes behind them, and newcomers wait in vain. It failed on all 200 seeds. An outage
+(more than eight queries that have run for 2 s while no worker has a queue) now starts `ColdStart` again. That alone still failed on every seed, since the stuck queries used up the bound, so they are not counted against it.
 
 ### The simulation
 
@@ -108,5 +120,5 @@ that of a generator with 6,000 threads. By the nodes' own clocks the mean was 8 
 ## Not done
 
 - Light queries beside joins of 2,000,000 keys were only simulated.
-- A backlog that is left by an outage of several nodes, and takes over 2 s to clear, is refused like any other.
+- An outage in which queries fail at once, or few are stuck, is not recognised. If it leaves a warm node over 2 s behind, queries are refused.
 - Planning, and encoding rows for a client, run on their own threads and not on the scheduler.

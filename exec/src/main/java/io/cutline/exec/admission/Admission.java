@@ -107,12 +107,14 @@ public final class Admission {
                 return ticket;
             }
             Lane.Queue queue = lane.queueFor(ticket);
-            if (maxWait.isZero() || !queue.wouldOutlast(maxWait.toNanos(), now())) {
+            if (maxWait.isZero()
+                    || !queue.wouldOutlast(maxWait.toNanos(), now())
+                    || coldStart.excuses(now(), maxWait, running(), now())) {
+                coldStart.noteQueue(waiting(), now());
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
                         queue,
                         maxWait.isZero() ? () -> {} : clock.schedule(maxWait, () -> expire(ticket, lane, maxWait)));
-                coldStart.noteQueue(now());
                 keepTicking();
                 return ticket;
             }
@@ -136,8 +138,7 @@ public final class Admission {
             if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
-            int running = shortLane.running.size() + longLane.running.size();
-            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running, now());
+            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running(), now());
             leave(ticket, new State.Closed());
             if (excused) {
                 run(ticket, lane);
@@ -218,6 +219,7 @@ public final class Admission {
                 } else if (lane == shortLane && ticket.ranNanos + nowNanos - ticket.sinceNanos > LONG_NANOS) {
                     leave(ticket, new State.Idle());
                     run(ticket, longLane);
+                    longLane.window.adopt();
                     // Those that follow should not have to wait for its end. It is taken to be half way.
                     costs.asMap()
                             .merge(ticket.shape, new Cost(2 * ticket.ranNanos, ticket.expectedNanos), Cost::towards);
@@ -242,7 +244,23 @@ public final class Admission {
                 shortLane.waiting() > 0 ? 1 : Math.max(LEAST_LONG_WINDOW, cores / 2),
                 nowNanos,
                 nowNanos - adjustedNanos);
+        if (isOutage(nowNanos)) {
+            coldStart.begin(running(), nowNanos);
+        }
         adjustedNanos = nowNanos;
+    }
+
+    /** Whether many queries have been running for seconds although no worker has a queue: they are stuck, and will go on all at once. */
+    private boolean isOutage(long nowNanos) {
+        return longLane.window.isCalm()
+                && longLane.running.stream()
+                        .skip(LEAST_WINDOW)
+                        .limit(1)
+                        .anyMatch(ticket -> nowNanos - ticket.sinceNanos > LONG_CAUTION.toNanos());
+    }
+
+    private int running() {
+        return shortLane.running.size() + longLane.running.size();
     }
 
     private static double longLoad(QueueDelay delay) {

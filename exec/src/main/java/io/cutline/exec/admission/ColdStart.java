@@ -5,8 +5,9 @@ import java.util.OptionalLong;
 
 /**
  * A node whose code is not yet compiled falls behind a load that it will serve with ease a few seconds later. So the first time
- * that queries queue on a fresh node, those whose wait is up begin beyond the window, and are slow instead of refused. A real
- * flood looks just the same at first, so this is bounded in time and in work. For the holder of {@link Admission}'s lock.
+ * that queries queue on a fresh node, those whose wait is up begin beyond the window, and are slow instead of refused. The same
+ * goes for the backlog that an outage leaves. A real flood looks just the same at first, so this is bounded in work, and goes on
+ * beyond its first seconds only until the queue has emptied or that bound is met. For the holder of {@link Admission}'s lock.
  */
 public final class ColdStart {
     private static final int WARM_AFTER_QUERIES = 2000;
@@ -23,6 +24,8 @@ public final class ColdStart {
     private long ended;
     private long endedBeforeQueue;
     private OptionalLong queuedNanos = OptionalLong.empty();
+    private int stuck;
+    private boolean catchingUp;
 
     private ColdStart(long ended) {
         this.ended = ended;
@@ -40,21 +43,35 @@ public final class ColdStart {
         ended++;
     }
 
-    void noteQueue(long nowNanos) {
+    /** Takes note that a query has to wait, beside this many others. */
+    void noteQueue(int waiting, long nowNanos) {
         if (queuedNanos.isEmpty() && ended < WARM_AFTER_QUERIES) {
-            queuedNanos = OptionalLong.of(nowNanos);
-            endedBeforeQueue = ended;
+            begin(0, nowNanos);
+        } else if (waiting == 0 && !isEarly(nowNanos)) {
+            catchingUp = false;
         }
+    }
+
+    /** @param stuck how many queries an outage holds up. They are no sign of a flood, so they do not count against the bound */
+    void begin(int stuck, long nowNanos) {
+        this.stuck = stuck;
+        queuedNanos = OptionalLong.of(nowNanos);
+        endedBeforeQueue = ended;
+        catchingUp = true;
+    }
+
+    private boolean isEarly(long nanos) {
+        return queuedNanos.isPresent() && nanos - queuedNanos.getAsLong() <= LASTS_NANOS;
     }
 
     /** Whether a query that came then, and has waited for as long as it may, should begin beside those that are running. */
     boolean excuses(long cameNanos, Duration maxWait, int running, long nowNanos) {
-        if (queuedNanos.isEmpty()
-                || cameNanos - queuedNanos.getAsLong() > LASTS_NANOS
-                || maxWait.compareTo(LEAST_WAIT) < 0) {
+        if (!(isEarly(cameNanos) || catchingUp) || maxWait.compareTo(LEAST_WAIT) < 0) {
             return false;
         }
-        double perNano = (double) (ended - endedBeforeQueue) / (nowNanos - queuedNanos.getAsLong());
-        return running < LEAST_BACKLOG + perNano * BACKLOG_NANOS;
+        double perNano = (double) (ended - endedBeforeQueue) / Math.max(1, nowNanos - queuedNanos.orElseThrow());
+        boolean bearable = running - stuck < LEAST_BACKLOG + perNano * BACKLOG_NANOS;
+        catchingUp &= bearable;
+        return bearable;
     }
 }

@@ -46,6 +46,18 @@ final class Window {
         size = Math.clamp(size * Math.pow(2, slack * Math.min(1, elapsedNanos / DOUBLING_NANOS)), least, most);
     }
 
+    /** A query that comes over from another window is no new work. So it brings its room along, unless workers have queues. */
+    void adopt() {
+        if (isCalm()) {
+            size = Math.min(MOST, size + 1);
+        }
+    }
+
+    /** Whether it has heard of no long queue for as long as its caution lasts. */
+    boolean isCalm() {
+        return cautionLeftNanos == 0;
+    }
+
     int size() {
         return (int) size;
     }

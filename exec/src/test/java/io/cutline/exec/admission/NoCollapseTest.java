@@ -11,6 +11,7 @@ import io.cutline.exec.admission.SimulatedLoad.Outcome;
 import io.cutline.simulation.Seeds;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,23 @@ class NoCollapseTest {
             assertThat(load.outcomes.stream().filter(one -> !one.answered()).count())
                     .isZero();
             assertThat(millisAt(0.95, load.sent(20, 30, _ -> true))).isLessThan(100);
+        });
+    }
+
+    @Test
+    void theBacklogOfAnOutageIsAnsweredLateAndNoneIsRefused() {
+        Seeds.run(4, 200, seed -> {
+            SimulatedLoad load = new SimulatedLoad(seed);
+            load.coldness = second -> second < 11 ? 1 : 1 + 8 * Math.pow(0.5, (second - 11) / 3);
+            load.offer(MIX, USUAL_RATE, ofSeconds(35));
+            load.sim.run(ofSeconds(5));
+            load.outage = new CompletableFuture<>();
+            load.sim.run(ofSeconds(6));
+            load.outage.complete(null);
+            load.sim.run(ofSeconds(150));
+            assertThat(load.outcomes.stream().filter(one -> !one.answered()).count())
+                    .isZero();
+            assertThat(millisAt(0.95, load.sent(30, 35, _ -> true))).isLessThan(100);
         });
     }
 

@@ -45,6 +45,8 @@ final class SimulatedLoad {
     DoubleUnaryOperator coldness = _ -> 1;
     /** Whether each node scans for itself, as it does where it holds every shard. */
     boolean local;
+    /** No query gets anywhere until this completes. */
+    CompletableFuture<Void> outage = CompletableFuture.completedFuture(null);
 
     SimulatedLoad(long seed) {
         this(seed, ColdStart::over);
@@ -168,7 +170,7 @@ final class SimulatedLoad {
                 return failed;
             }
             long nanosEach = (long) (kind.cpuMillis * 1e6 / 4 * sim.random().nextDouble(0.5, 1.5));
-            return stage(nanosEach).thenCompose(_ -> stage(nanosEach));
+            return outage.thenCompose(_ -> stage(nanosEach)).thenCompose(_ -> stage(nanosEach));
         }
 
         private CompletableFuture<Void> stage(long nanosEach) {
