@@ -9,7 +9,7 @@ thought filled a node's memory for queries, after which other clients' queries f
 
 ## The pool
 
-`MemoryPool` is 70% of the heap, with a child for each use. [The manual](../docs/operations.md#memory) has the shares. There is one rule: a
+`MemoryPool` is 70% of the heap, or [down to 55% of a small one](#afterwards), with a child for each use. [The manual](../docs/operations.md#memory) has the shares. There is one rule: a
 child's claim is the larger of its guarantee and what it holds, and the claims must fit.
 
 Only this design was built. These were weighed on paper:
@@ -71,13 +71,30 @@ over 300 MB of them off the heap, as intended. They do not come back until their
 the two million distinct words of one 15 MB document, while Lucene was flushing another with about 150 MB. We had guessed that flushes or Raft's cache would be
 the next culprit; Raft held 43 MB. That index now counts as part of its memtable, and leaves out long texts and whatever comes after 16 MB, which are searched word by word.
 
-After that fix another 380 rounds passed, seed 6512 four times among them, and two went wrong. **So the fuzzer can still end a node with a heap of 1 GB.**
+After that fix another 380 rounds passed, seed 6512 four times among them, and two went wrong. So the fuzzer could still end a node with a heap of 1 GB.
 
 - Seed 6517, with the columns loaded: out of heap again, with no single culprit. About 190 MB were documents in memtables that readers held. A memtable
   leaves its account when it is flushed, though a running scan keeps it. Another 150 MB or so was a flush, and 120 MB an update's buffers.
 - Seed 6750: a node froze for five minutes, until we ended it. One carrier thread used a whole core, and the JVM could not be attached to, as if it could not reach a safepoint. We
   did not get that thread's stack. That seed has a `strpos` in a text of 15 MB of `x`, and `String.indexOf` is quadratic on a long near miss and has no safepoint. So
-  `strpos` now finds a long needle in one pass. That this was the cause is a guess: the seed was not run again. `replace`, `split_part` and `LIKE` still use `indexOf`.
+  `strpos` now finds a long needle in one pass. That this was the cause is a guess.
+
+### Afterwards
+
+**Neither failure came back when its seed was run again**, once each, ten rounds, before the two changes below. A seed fixes what is sent, but not the timing, nor what earlier
+seeds left on the nodes. And `strpos` was mended by then. So that the seeds pass after the changes shows little.
+
+`replace`, `split_part`, `LIKE` and `ILIKE` now share `strpos`'s search, and `trim` looks a long list of characters up in a set. `LongSearchTest` gives each a near miss of a million
+characters in a text of eleven million. On the old code none of its five cases had ended after a minute; now they take under a second together. The search
+was Knuth, Morris and Pratt's, whose table took four uncharged bytes for each character of the needle. It is now a rolling hash, which takes none.
+
+What seed 6517's dump showed, some 460 MB, is still not counted. It depends on the size of documents and not of the heap, and 30% of 1 GB is 307 MB. So the pool's default is now the heap less 512 MB, but
+from 55% to 70% of it. A heap of 1 GB has 461 MB of slack, and one of 2 GB or more is as it was. Below 55% a query could not have the 30% that `query_memory` promises.
+The price, at 1 GB and below, is a fifth of every share of the pool, the largest request included. Charging flushed memtables until their last reader leaves would be exact, but
+then a slow scan could make writers wait for a flush that frees nothing. That was not built.
+
+With both changes, on one busy machine, seed 6517 passed with the columns loaded, and 6750 to 6754 without: ten rounds each. The failures had come about once in 400 rounds, so
+**this does not show that a node of 1 GB can no longer be ended.**
 
 ## Settings
 
@@ -87,6 +104,8 @@ or a value that it does not know. We did not make settings of the children's sha
 
 ## What is still open
 
-The two failures above. Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the 30% of slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
+`translate`, and a piece of a `LIKE` pattern with a `_` in it, can still take the product of two lengths. That holds one thread, not the collector, and cannot be cancelled.
+
+Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
 with dozens of them needs a smaller pool. An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
 A divided join does not drop its pages when its reader is idle; it only runs on into the file.

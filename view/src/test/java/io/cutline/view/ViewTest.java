@@ -81,7 +81,8 @@ class ViewTest {
 
     @Test
     void viewsGiveWayToQueriesAndComeBackAfterwards() throws IOException {
-        var settings = new NodeSettings(Map.of("cutline.node_query_memory", "100%"), 1 << 30, 1);
+        var settings =
+                new NodeSettings(Map.of("cutline.memory", "70%", "cutline.node_query_memory", "100%"), 1 << 30, 1);
         cluster = new ViewCluster(folder, TestCluster.SETTINGS, () -> MemoryPool.of(settings), 4, true);
         create("suppliers", 100);
         create("orders", 2000);

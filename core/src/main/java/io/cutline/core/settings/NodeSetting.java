@@ -14,7 +14,10 @@ public enum NodeSetting {
             Kind.count(1),
             new Default("all", NodeSettings::processors),
             "How many of the machine's cores the node should use."),
-    MEMORY(Kind.BYTES, "70%", "The size of the memory pool. The rest of the heap is slack for what is not counted."),
+    MEMORY(
+            Kind.BYTES,
+            new Default("the heap less 512mb, but from 55% to 70%", NodeSetting::usualPoolBytes),
+            "The size of the memory pool. The rest of the heap is slack for what is not counted."),
     OFF_HEAP_MEMORY(Kind.BYTES, "75%", "Native memory for columns and projections, beyond the heap."),
     NODE_QUERY_MEMORY(Kind.BYTES, "40%", "What all queries may hold on a node."),
     QUERY_MEMORY(Kind.BYTES, "30%", "What one query may hold on a node."),
@@ -63,6 +66,12 @@ public enum NodeSetting {
         this.kind = kind;
         this.usual = usual;
         this.meaning = meaning;
+    }
+
+    /** What is not counted depends on the size of documents, not of the heap. Below 55%, one query could not have its 30%. */
+    private static long usualPoolBytes(NodeSettings settings) {
+        long percent = settings.heapBytes() / 100;
+        return Math.clamp(settings.heapBytes() - (512 << 20), 55 * percent, 70 * percent);
     }
 
     /** The name of the system property, by which errors name it too. */

@@ -19,7 +19,7 @@ class MemoryPoolTest {
     private static final long HEAP = 100_000_000;
     private static final long CAPACITY = 70_000_000;
 
-    private final MemoryPool pool = MemoryPool.of(new NodeSettings(Map.of(), HEAP, 4));
+    private final MemoryPool pool = MemoryPool.of(new NodeSettings(Map.of("cutline.memory", "70%"), HEAP, 4));
     private final ChildPool queries = pool.child(MemoryUse.QUERIES);
     private final List<MemoryUse> asked = new ArrayList<>();
 

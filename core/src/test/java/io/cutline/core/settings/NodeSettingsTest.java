@@ -39,8 +39,14 @@ class NodeSettingsTest {
         NodeSettings settings = given("cutline.query_memory", "4KB");
         settings.rejectUnknown();
         assertThat(settings.get(NodeSetting.SPILL_ABOVE)).isEqualTo(3072);
-        assertThat(settings.get(NodeSetting.MEMORY)).isEqualTo(700_000);
         assertThat(settings.get(NodeSetting.CORES)).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 275", "1000, 550", "1500, 988", "2000, 1400", "8000, 5600"})
+    void aSmallHeapKeepsMoreSlack(long heapMegabytes, long poolMegabytes) {
+        NodeSettings settings = new NodeSettings(Map.of(), heapMegabytes << 20, 4);
+        assertThat(settings.get(NodeSetting.MEMORY)).isEqualTo(poolMegabytes << 20);
     }
 
     @Test

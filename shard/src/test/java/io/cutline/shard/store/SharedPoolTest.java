@@ -28,7 +28,8 @@ class SharedPoolTest {
     private Limits limits;
 
     private void withHeapOf(long bytes) {
-        pool = MemoryPool.of(new NodeSettings(Map.of("cutline.node_query_memory", "100%"), bytes, 1));
+        pool = MemoryPool.of(
+                new NodeSettings(Map.of("cutline.memory", "70%", "cutline.node_query_memory", "100%"), bytes, 1));
         queries = pool.child(MemoryUse.QUERIES);
         limits = new Limits(pool, 1 << 26, Duration.ofHours(1));
     }
