@@ -102,6 +102,14 @@ A task that is merely much larger than the others is thus run twice, and an expo
 | 79c33f1 | 221 | 13 s |
 | with stragglers hedged | 0 | 1.2 s |
 
+## A last probe
+
+Seed 3840 of `ExchangeTest` failed a scan whose three replicas had all been cut off for 9 s, but had come back 6 ms before. The trace showed why it did not know: each had a probe out that was sent
+about 200 ms earlier and lost, and no other goes until that one times out after a second. The older code had the same rule. Now a scan that would fail for silence first sends
+each silent replica a fresh probe, and waits 40 ms. The seed passes with that change alone, and so do seeds 0 to 24,999.
+
+The gap shrinks from a second to 40 ms, and no timeout can close it. The test allows no gap at all, so a rare seed may still heal the network within those 40 ms.
+
 ## Wrong guesses
 
 **Leaving out releases is what made a test slow.** We had stopped telling abandoned nodes to drop a small fragment, and `PartitionedJoinTest` took 82 s, waiting for sweeps. With the releases

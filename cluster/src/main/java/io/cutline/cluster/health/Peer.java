@@ -251,6 +251,11 @@ public final class Peer {
                 .whenComplete((_, failure) -> probed(failure == null));
     }
 
+    /** For a caller that is about to give up on it. This goes even if a probe is out, and counts only if it is answered. */
+    public void probeAfresh() {
+        transport.call(node, PROBE, Rpc.Empty.INSTANCE, PROBE_TIMEOUT);
+    }
+
     private synchronized void probed(boolean answered) {
         assert probing;
         probing = false;

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 public final class Exchange<P> implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
+    private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
     private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -384,8 +385,23 @@ public final class Exchange<P> implements AutoCloseable {
         split.forgiveThoseHeard(exchanges.health, now());
         split.setBack(node, setback);
         if (split.isHopeless(now())) {
+            failUnlessHeard(split);
+        }
+    }
+
+    /** A lost probe hides a node's return until it times out. So silence fails a query only after a fresh one. */
+    private void failUnlessHeard(Split split) {
+        List<String> silent = split.silentNodes();
+        if (silent.isEmpty()) {
             throw split.failure(stage.name());
         }
+        silent.forEach(node -> exchanges.health.peer(node).probeAfresh());
+        later(LAST_PROBE_WAIT, () -> {
+            split.forgiveThoseHeard(exchanges.health, now());
+            if (unfinished.contains(split) && split.isHopeless(now())) {
+                throw split.failure(stage.name());
+            }
+        });
     }
 
     private void watchAfter(long pauseNanos, Attempt attempt) {

@@ -209,6 +209,12 @@ final class Split {
                         >= Math.clamp((last.toNanos() - last.fromNanos()) / 2, LEAST_REST_NANOS, MOST_REST_NANOS);
     }
 
+    List<String> silentNodes() {
+        return setbacks.keySet().stream()
+                .filter(node -> setbacks.get(node).silent())
+                .toList();
+    }
+
     /** A node that has spoken since it was given up as silent deserves another try. */
     void forgiveThoseHeard(PeerHealth health, long nowNanos) {
         setbacks.entrySet()

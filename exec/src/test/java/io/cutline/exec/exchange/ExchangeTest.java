@@ -269,4 +269,33 @@ class ExchangeTest {
             assertThat(result.took()).isLessThan(Duration.ofSeconds(10));
         }
     }
+
+    @Test
+    void aReplicaThatReturnsJustBeforeTheScanWouldFailIsUsed() {
+        List<String> replicas = SimulatedScans.members(1);
+        SimulatedScans.Result failed = scanWithout(replicas).finish().getFirst();
+        assertThat(failed.failure()).isPresent();
+        for (String returning : replicas) {
+            SimulatedScans scans = scanWithout(replicas);
+            scans.sim.run(
+                    Duration.ofNanos(failed.endNanos() - scans.sim.nowNanos()).minusMillis(50));
+            scans.sim.network().heal();
+            scans.sim
+                    .network()
+                    .isolate(
+                            "coordinator",
+                            replicas.stream()
+                                    .filter(node -> !node.equals(returning))
+                                    .toList());
+            exact(scans, returning);
+        }
+    }
+
+    private static SimulatedScans scanWithout(List<String> cutOff) {
+        SimulatedScans scans = new SimulatedScans(6);
+        warmUp(scans);
+        scans.sim.network().isolate("coordinator", cutOff);
+        scans.load(1, BETWEEN_SCANS);
+        return scans;
+    }
 }
