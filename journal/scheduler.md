@@ -93,6 +93,9 @@ The stories had been run with four seeds. With the 200 of CI, two failed.
 Real nodes had also refused queries at a light load just after an outage. A new story showed how that can happen: the stuck queries all go on at once, the window closes behind them, and newcomers wait in vain. It failed on all 200 seeds. An outage
 (more than eight queries that have run for 2 s while no worker has a queue) now starts `ColdStart` again. That alone still failed on every seed, since the stuck queries used up the bound, so they are not counted against it.
 
+Three runs of `check` on one shared machine then kept every promise that they judged: `query-flood` (seed 221, p99 2.6 s), and shortened forms of two strained runs that had seen refusals (seed 223 with four outages, and
+seed 302 with six nodes, a kill and a pause). The shortened forms were not run on the old code, so they do not prove that those refusals are gone.
+
 ### The simulation
 
 It fails with a door that never refuses (the old policy), with one that hears of no delay, and with one that heeds the very worst node.
