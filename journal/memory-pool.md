@@ -93,7 +93,8 @@ from 55% to 70% of it. A heap of 1 GB has 461 MB of slack, and one of 2 GB or mo
 The price, at 1 GB and below, is a fifth of every share of the pool, the largest request included. Charging flushed memtables until their last reader leaves would be exact, but
 then a slow scan could make writers wait for a flush that frees nothing. That was not built.
 
-With both changes, on one busy machine, seed 6517 passed with the columns loaded, and 6750 to 6754 without: ten rounds each. The failures had come about once in 400 rounds, so
+With both changes, on one busy machine, 160 rounds passed and none failed, ten for each seed: 6517 and 7001 to 7003 with 900,000 documents of columns loaded, 7101 to 7107
+with 500,000, and 6750 to 6754 with none. The failures had come about once in 400 rounds, so
 **this does not show that a node of 1 GB can no longer be ended.**
 
 ## Settings
