@@ -198,6 +198,10 @@ These are the changes from 7789aef to 00d821c. They were judged by reading, unle
 - The planted `trust-any-disk` broke ten promises on a busy machine, but not promise 7, for which it was planted: the two
   doubtful nodes were left alone for 3 s, and had not elected a leader yet. The spell now grows with the time that they take
   to start, and every later `GET` counts too (9214247).
+- The planted `no-failover` did no harm with seed 411, so there was nothing to catch. Scans now share their view of a peer's health with writes and cuts, which
+  usually find a dead node first. With seeds 413 to 415 it failed one query each. It now also ignores that health, and with the same options
+  seeds 411, 413 and 414 fail 76, 71 and 60.
+- `add-node` met a taken port again with seed 406, on a machine that hands out ports from 16,384. The later runs there have `--base-port`.
 - A fault that is aimed at any node may hit one that has not got its leaders back from the last. Such a fault shows a stall of
   20 to 50 ms, and proves little.
 - No key set came near the term cap, so batches, shares and spilling never met a fault. `--term-cap 3` with low thresholds

@@ -4,9 +4,24 @@ import io.cutline.cluster.health.Peer;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.planted.StandIn;
 
-/** A scan fails with the first replica that does not answer. */
+/** A scan goes to a replica whatever is known of its health, and fails with the first that does not answer. */
 public final class NoFailover {
     private NoFailover() {}
+
+    @StandIn(in = ReplicaSelector.class)
+    static boolean isSuspect(Peer peer) {
+        return false;
+    }
+
+    @StandIn(in = ReplicaSelector.class)
+    static double waitNanos(Peer peer, long nowNanos) {
+        return 0;
+    }
+
+    @StandIn(in = ReplicaSelector.class)
+    static boolean isOnTrial(ShadowTraffic traffic, String node, Peer peer, long nowNanos) {
+        return false;
+    }
 
     @StandIn(in = Exchange.class)
     static void failed(Peer peer) {
