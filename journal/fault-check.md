@@ -108,6 +108,16 @@ sound node take 1.3 to 3.9 s. The record does not say which joins had the cache 
 cache off (seed 98) the slowest took 0.5 to 1.5 s, and the two over 0.5 s were sent as the silence ended. [reuse-across-cuts.md](reuse-across-cuts.md) has the cause. After the fix (48f5ef8),
 three silences in one shorter run of seed 95 gave 587, 372 and 468 ms.
 
+**14. A lossy leader was replaced late** (promise 6, seed 512 on six machines: a cut of 5,512 ms; not fixed). One node lost 40% of what it sent. The metadata listed it as down after 4.3 s, and as up again
+after 5.4 s, and its followers took its seven groups after 5.8 s. Our guess, from the logs and the code alone, is that it fell between two rules. An election needs a whole timeout of
+silence, and `Takeover` needs a leader that has been heard within four heartbeats. A connection that backs off is heard rarely, and in bursts. With seed 412 the same fault gave 2,989 ms, and none of that code had changed in between.
+
+**15. A flood of writes is served near the limit** (promise 9, seed 230 on 00d821c: 276 bulks/s of 450; not fixed). Four other runs gave 295 of 371, 310 of 434, 300 of 348 and 273 of 295. So the rate in the flood
+hardly moves, and the verdict turns on the capacity, which is measured for 6 s and also sets the flood's size. The last two, on 60c5446, passed because theirs was lower, and we did not find why it was. Our guess is that sending and refusing 1,500 bulks a second takes the missing CPU.
+
+**16. Cold nodes refused their usual load** (promise 6, seed 302: 97 queries, on six strained nodes with 8 cores between them; and seed 223, after outages). Queries now begin late until the backlog of a cold start or of an outage
+is gone (95317f8). Both seeds have passed twice since, but 223 had also passed once just before that.
+
 ## What it missed
 
 An outside check of c8af770 found lost writes and outages that this one had passed over in dozens of runs. There were five reasons.
