@@ -79,6 +79,7 @@ Where a later entry reversed part of an earlier one, the list says so.
 
 - [A benchmark that checks its answers](benchmark.md)
 - [The baseline](baseline.md)
+- [Timings against the baseline and the peers](first-timings.md)
 - [Testing SQL against PostgreSQL](differential-testing.md)
 - [The fault check](fault-check.md)
 - [Planting bugs without shipping them](planted-bugs.md)

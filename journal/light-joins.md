@@ -74,4 +74,4 @@ The nodes were still 17 to 33% idle. So, with both cures on, we tried 16 young q
 
 That shows no clear way, and neither was changed. This cluster was slower than the first throughout, while the hosts were busier.
 
-[performance.md](../docs/performance.md) has the figures for all of this together, on the reference set-up. The changes were not timed apart there.
+[first-timings.md](first-timings.md) has the figures for all of this together, on the reference set-up. The changes were not timed apart there.
