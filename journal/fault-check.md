@@ -220,6 +220,9 @@ These are the changes from 7789aef to 00d821c. They were judged by reading, unle
   copy had caught up, which then got a snapshot and had no log file to look at. Cutting a copy off for 5 s reproduced that. Now
   all copies catch up before any truncates, and the assertion is the same.
 
+The checker's own last two changes (efeab1f and 60c5446) were read by someone else. The first only adds ways to fail. The second makes a planted bug worse, and
+touches no rule, limit or seed.
+
 ## Not explained
 
 With seed 2, on a machine whose load was three times its cores, `empty-disk` and `old-disk` aged the cuts 5.8 and 7.4 s, and

@@ -120,6 +120,12 @@ that of a generator with 6,000 threads. By the nodes' own clocks the mean was 8 
 - **900 idle cursors:** p50 8.2 ms and p99 31 beside them, 8.6 and 34 without.
 - **A light join costs no less than it did.** In a profile of one node in the surge, tasks took 44% of its CPU, and half of that was scanning columns. Waking threads took under 2%, so there was little to gain from fewer hand-overs.
 
+## On the reference set-up
+
+[Three alternating runs](../docs/performance.md#up-to-capacity-and-beyond) of the whole new execution model against c8af770 were less kind than the single ones above. The wait is bounded, as meant. But the rise in rate was not there:
+offered 4,000 a second, the old code answered 1,677 and 1,836, and the new 1,481 to 2,038. At 2,000 the old code answered more. We had hoped that fewer threads would raise the capacity, and they did not.
+One run of 4c1e320, before the windows were narrowed for heavy floods and before the node-wide projection, answered 2,070 of 2,000 offered and 2,133 of 2,500. Those two changes are the first places to look.
+
 ## Not done
 
 - Light queries beside joins of 2,000,000 keys were only simulated.

@@ -6,7 +6,7 @@
 all nodes, a p99 of at most 1 s in the first 10 s and within twice the warm one from 20 s on, on any schema. To see that at all we first wrote [another schema](../docs/benchmark.md#another-schema), `rides`.
 
 All figures are from six virtual machines of 4 cores and a seventh for the client, with 3 GB heaps, beside 20,000 writes a second and with the cache off. **Each is one run**, the machines' speed drifted, and the scheduler and the
-door for queries arrived between the older runs and the newer. Nothing here was run on the reference set-up. [Raw lines](../results/warming-up.txt).
+door for queries arrived between the older runs and the newer. The reference set-up has [its own figures](../docs/performance.md), in which a first load is 0.2 to 0.4 s worse than it was with the drill. [Raw lines](../results/warming-up.txt).
 
 ## Compiler or columns?
 
@@ -35,7 +35,8 @@ That builds the projections too. Before, it replayed only what a seed had run in
 lie beside the documents, no user can read them, and `cutline.keep_recent_queries` limits or forbids it. The file is deleted during the replay, so that a query which ends the process cannot do so at each start.
 
 In a rolling restart, one node every 25 s, p99 was 48 to 102 ms in each 10 s, against 47 to 61 before it, **but for one of 794**. Our script did not wait for green. The second node stopped 19 s after the first had started, and writes then stalled for
-14 s, we suppose because the first had not caught up. Three more runs of that script, two of them on the old code, had stalls of 5 to 8 s. So "within twice throughout" is not shown.
+14 s, we suppose because the first had not caught up. Three more runs of that script, two of them on the old code, had stalls of 5 to 8 s. So those runs do not show "within twice throughout".
+A later one on the reference set-up, which did wait for green and had the cache on, [kept p99 at 19 to 32 ms](../results/execution-model-earlier.txt), and its slowest join took 93.
 
 ## After a first load: the ahead-of-time cache
 
