@@ -48,6 +48,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, Long> acknowledged = new HashMap<>();
     private List<String> seeds;
     private boolean founded;
+    private int firstWithData;
     private Duration rebuildAfter = Duration.ofMinutes(10);
 
     /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. When all first run, the cluster is founded. */
@@ -108,6 +109,12 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
+    /** The nodes below this one hold only the metadata. */
+    TestCluster withDataFrom(int node) {
+        firstWithData = node;
+        return this;
+    }
+
     TestCluster start(int... nodes) throws IOException {
         for (int node : nodes) {
             startAs(node, name(node), disk(node));
@@ -125,7 +132,7 @@ final class TestCluster implements AutoCloseable {
                 "",
                 "",
                 "",
-                NodeTraits.DEFAULT,
+                node < firstWithData ? new NodeTraits(4, false, true) : NodeTraits.DEFAULT,
                 seeds,
                 rebuildAfter,
                 Optional.empty());

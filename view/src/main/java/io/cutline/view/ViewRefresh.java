@@ -129,17 +129,21 @@ final class ViewRefresh implements Pass, AutoCloseable {
 
     @Override
     public void handle(long rows) {
-        CpuScheduler.checkpoint();
-        if (stopped.isDone()) {
-            throw stopped.join();
-        }
+        checkpoint();
         spend(ViewCosts.PER_ROW_HANDLED * rows);
         memory.add(BYTES_PER_ROW * rows);
     }
 
     @Override
     public MemoryAccount memory() {
-        return memory;
+        return MemoryAccount.of(memory, this::checkpoint);
+    }
+
+    private void checkpoint() {
+        CpuScheduler.checkpoint();
+        if (stopped.isDone()) {
+            throw stopped.join();
+        }
     }
 
     private void spend(long more) {

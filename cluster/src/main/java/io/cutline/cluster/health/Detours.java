@@ -2,7 +2,6 @@ package io.cutline.cluster.health;
 
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
@@ -33,7 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Detours implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
-    private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
 
     /** Bounds the peers that one laggard adds to this node's. In a small cluster all are its peers already. */
     private static final int MAX_CANDIDATES = 4;
@@ -66,7 +64,7 @@ public final class Detours implements Transport {
                             : direct.call(
                                     envelope.to(), forward, envelope, Duration.ofMillis(envelope.timeoutMillis())));
         }
-        scheduler.repeat(REVIEW_EVERY, this::review);
+        scheduler.repeat(() -> health.timings().lookEvery(), this::review);
     }
 
     @Override
@@ -177,10 +175,8 @@ public final class Detours implements Transport {
      */
     private List<String> candidates(String node) {
         ClusterState now = state.get();
-        Stream<String> fellows = now.groups()
-                .map(GroupInfo::hosts)
-                .filter(hosts -> hosts.contains(node))
-                .flatMap(List::stream);
+        Stream<String> fellows =
+                now.groups().filter(group -> group.isOn(node)).flatMap(group -> group.hosts().stream());
         boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
         Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
         Predicate<String> mayHelp =

@@ -106,8 +106,10 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     return new Frame.Failure(id, coded.code(), String.valueOf(coded.getMessage())).encode();
                 })
                 .thenAccept(frame -> {
-                    running.remove(id);
-                    channelWriter.send(frame);
+                    // A caller that has cancelled waits for no reply.
+                    if (running.remove(id) != null) {
+                        channelWriter.send(frame);
+                    }
                 });
     }
 

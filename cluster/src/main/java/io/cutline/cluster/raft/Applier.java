@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.Workspace;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
@@ -94,15 +95,18 @@ final class Applier extends BaseStateMachine {
         if (!collect(part, flags)) {
             return () -> {};
         }
-        byte[] whole = ByteString.copyFrom(parts).toByteArray();
+        ByteString whole = ByteString.copyFrom(parts);
         parts.clear();
         if (halted || entry.getIndex() <= appliedIndex) {
             return () -> {};
         }
-        try {
+        try (Workspace workspace = new Workspace(wiring.memory())) {
+            // The machine is given a copy, and decodes that into another.
+            workspace.cover(2L * whole.size());
             Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
-                    : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
+                    : wiring.machine()
+                            .apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole.toByteArray());
             return () -> outcome.complete(result);
         } catch (Throwable failure) {
             halted = true;

@@ -112,10 +112,6 @@ final class Inbox {
         return handle(gate::report);
     }
 
-    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
-        return handle(() -> new RecoveryElection.Answer(gate.promise(claim.term(), claim.last())));
-    }
-
     void requireFollower(long term) {
         if (!gate.mayFollow(term)) {
             throw ErrorCode.UNAVAILABLE.error("this replica takes nothing from the leader of term ", term);
@@ -136,16 +132,22 @@ final class Inbox {
     }
 
     private <T> T guarded(Callable<T> task) throws Exception {
-        var _ = run.get(); // Refuses if the replica has stopped.
+        RatisRun ratis = run.get(); // Refuses if the replica has stopped.
         try {
             return task.call();
         } catch (Exception e) {
-            if (!(e instanceof CutlineException
-                    || e instanceof ServerNotReadyException
-                    || e.getCause() instanceof ServerNotReadyException)) {
+            if (!isRefusal(e, ratis)) {
                 wiring.fail().accept(e);
             }
             throw e;
         }
+    }
+
+    /** A run that has left may close its log in the middle of any task. Nothing is wrong then, and the next upkeep starts another. */
+    private static boolean isRefusal(Exception e, RatisRun ratis) {
+        return e instanceof CutlineException
+                || e instanceof ServerNotReadyException
+                || e.getCause() instanceof ServerNotReadyException
+                || (e instanceof IllegalStateException && ratis.hasLeft());
     }
 }

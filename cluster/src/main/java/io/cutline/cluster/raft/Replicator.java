@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.cluster.state.Timings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
@@ -156,7 +157,8 @@ final class Replicator extends LogAppenderBase {
 
     private long millisUntilHeartbeat() {
         boolean stateUpdate = getRaftLog().getLastCommittedIndex() > toldCommit;
-        long pause = stateUpdate
+        // Among small nodes cuts lag by more than a heartbeat.
+        long pause = stateUpdate && wiring.timings().get() == Timings.DEFAULT
                 ? COMMIT_LINGER_MILLIS
                 : wiring.settings().heartbeat().toMillis();
         return pause - follower.getLastRpcSendTime().elapsedTimeMs();

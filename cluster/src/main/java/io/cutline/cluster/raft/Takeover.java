@@ -86,7 +86,11 @@ final class Takeover {
         if (wouldWin
                 && inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4))
                 && ratis.standInPlaceOf(leader)) {
-            LOG.info("Taking the lead of group {} from {}, which lags", wiring.group(), leader);
+            LOG.info(
+                    "Taking the lead of group {} from {}, which lags: {}",
+                    wiring.group(),
+                    leader,
+                    health.evidenceOn(leader));
             health.blame(leader);
             heedBacklogFromNanos = System.nanoTime() + Peer.PROBATION.toNanos();
         }

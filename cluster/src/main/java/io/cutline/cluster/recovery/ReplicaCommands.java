@@ -18,6 +18,8 @@ final class ReplicaCommands {
 
     enum Plain implements Order {
         WAIT,
+        /** The group has split, and children on this node have yet to take their shards. */
+        HAND_OVER,
         DELETE,
         STOP
     }
@@ -28,9 +30,9 @@ final class ReplicaCommands {
     /** DELETE and STOP are final. A replica that is wanted again after DELETE gets a new thread, and starts empty. */
     synchronized void give(Order next) {
         Optional<GroupInfo> before = group();
-        if (!isOver()) {
+        if (!isOver() && !next.equals(order)) {
             order = next;
-            if (isOver() || !group().equals(before)) {
+            if (next instanceof Plain || !group().equals(before)) {
                 wake();
             }
         }
@@ -65,8 +67,11 @@ final class ReplicaCommands {
         while (!future.isDone() && group().equals(Optional.of(group))) {
             rest(Duration.ofSeconds(1));
         }
-        // A rest that follows must not be cut short by this future.
+        // A rest that follows must not be cut short by this future, but by new orders it must.
         wakeUps.drainPermits();
+        if (!group().equals(Optional.of(group))) {
+            wake();
+        }
         if (!future.isDone()) {
             throw ErrorCode.CANCELLED.error("the group has changed");
         }

@@ -1,7 +1,12 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.wire.Added;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +17,8 @@ import java.util.stream.Stream;
  * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
  * @param started false until it has had a leader. Before that it holds no write, and may be replaced
+ * @param splitAt if it is to split, the first shard of each of its children but the lowest. A split is never called off
+ * @param origin present if it is the child of a split
  */
 public record GroupInfo(
         UUID id,
@@ -22,7 +29,9 @@ public record GroupInfo(
         List<String> abandoned,
         Learners learners,
         boolean started,
-        Rescue rescue) {
+        Rescue rescue,
+        @Added(tag = 0) List<Integer> splitAt,
+        @Added(tag = 1) Optional<Origin> origin) {
     /** More voters would slow every write, and a recovery election waits for all of them. */
     public static final int MAX_VOTERS = 3;
 
@@ -34,6 +43,38 @@ public record GroupInfo(
      */
     public record Rescue(int number, List<String> survivors) {
         public static final Rescue NONE = new Rescue(0, List.of());
+    }
+
+    /**
+     * Where a child of a split began. Its log goes on from the seal, which is the last entry that changed its parent's shards.
+     *
+     * @param voters its first voters
+     */
+    public record Origin(UUID parent, int parentFirstShard, long sealTerm, long sealIndex, List<String> voters) {}
+
+    /** A group that is no child of a split, and is not to split. */
+    public GroupInfo(
+            UUID id,
+            int firstShard,
+            int shardCount,
+            List<String> members,
+            List<String> target,
+            List<String> abandoned,
+            Learners learners,
+            boolean started,
+            Rescue rescue) {
+        this(
+                id,
+                firstShard,
+                shardCount,
+                members,
+                target,
+                abandoned,
+                learners,
+                started,
+                rescue,
+                List.of(),
+                Optional.empty());
     }
 
     /** A started group. */
@@ -99,7 +140,17 @@ public record GroupInfo(
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
         return new GroupInfo(
-                id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue);
+                id,
+                firstShard,
+                shardCount,
+                nodes,
+                nodes,
+                List.of(),
+                learners.promoted(nodes),
+                true,
+                rescue,
+                splitAt,
+                origin);
     }
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
@@ -113,7 +164,9 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(rescue.number() + 1, survivors));
+                new Rescue(rescue.number() + 1, survivors),
+                splitAt,
+                origin);
     }
 
     public GroupInfo movingTo(List<String> nodes) {
@@ -121,10 +174,61 @@ public record GroupInfo(
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
         return new GroupInfo(
-                id, firstShard, shardCount, members, nodes, left, learners.promoting(nodes), started, rescue);
+                id,
+                firstShard,
+                shardCount,
+                members,
+                nodes,
+                left,
+                learners.promoting(nodes),
+                started,
+                rescue,
+                splitAt,
+                origin);
     }
 
     public GroupInfo withLearners(Learners changed) {
-        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, changed, started, rescue);
+        return new GroupInfo(
+                id, firstShard, shardCount, members, target, abandoned, changed, started, rescue, splitAt, origin);
+    }
+
+    public boolean splitting() {
+        return !splitAt.isEmpty();
+    }
+
+    public GroupInfo splittingAt(List<Integer> shards) {
+        assert shards.stream().allMatch(shard -> holds(shard) && shard > firstShard)
+                && shards.equals(shards.stream().sorted().distinct().toList());
+        return new GroupInfo(
+                id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, shards, origin);
+    }
+
+    /**
+     * The groups that take this one's place, once it is sealed at this entry. They are at rest on its members, whatever move was
+     * under way, and the lead goes round.
+     */
+    public List<GroupInfo> children(long sealTerm, long sealIndex, RandomGenerator random) {
+        Optional<Origin> born = Optional.of(new Origin(id, firstShard, sealTerm, sealIndex, members));
+        Learners filled = learners.movingTo(learners.members());
+        List<GroupInfo> children = new ArrayList<>();
+        for (int child = 0; child <= splitAt.size(); child++) {
+            int from = child == 0 ? firstShard : splitAt.get(child - 1);
+            int to = child == splitAt.size() ? firstShard + shardCount : splitAt.get(child);
+            List<String> voters = new ArrayList<>(members);
+            Collections.rotate(voters, -child);
+            children.add(new GroupInfo(
+                    new UUID(random.nextLong(), random.nextLong()),
+                    from,
+                    to - from,
+                    List.copyOf(voters),
+                    List.copyOf(voters),
+                    List.of(),
+                    filled,
+                    true,
+                    Rescue.NONE,
+                    List.of(),
+                    born));
+        }
+        return List.copyOf(children);
     }
 }

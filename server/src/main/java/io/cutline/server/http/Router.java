@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -28,7 +29,13 @@ public final class Router {
     }
 
     record Route(
-            String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params, Guard guard) {
+            String method,
+            String pattern,
+            List<String> segments,
+            Endpoint endpoint,
+            List<String> params,
+            Guard guard,
+            boolean audited) {
         boolean matches(List<String> path) {
             return path.size() == segments.size()
                     && IntStream.range(0, path.size())
@@ -62,15 +69,19 @@ public final class Router {
         }
     }
 
+    private static final Guard NO_LOGIN = (_, _) -> {};
+
     private final List<Route> routes;
     private final Guard guard;
+    private final boolean audits;
 
     /** What is added here is for admins of the cluster only, so that a forgotten check shuts a door. */
     public Router() {
-        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
+        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX), true);
     }
 
-    private Router(List<Route> routes, Guard guard) {
+    private Router(List<Route> routes, Guard guard, boolean audits) {
+        this.audits = audits;
         this.routes = routes;
         this.guard = guard;
     }
@@ -78,12 +89,24 @@ public final class Router {
     /** The same table, for adding routes that need a right on their {@code {index}}, or on every index if they name none. */
     public Router needing(Right right) {
         return new Router(
-                routes, (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)));
+                routes,
+                (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)),
+                right == Right.ADMIN);
     }
 
     /** The same table, for adding routes that tell no secret, or that look at {@link Request#caller} themselves. */
     public Router forAnyUser() {
-        return new Router(routes, (_, _) -> {});
+        return new Router(routes, (_, _) -> {}, false);
+    }
+
+    /** The same table, for adding routes whose changes go in the audit log. Those for admins do so anyway. */
+    public Router audited() {
+        return new Router(routes, guard, true);
+    }
+
+    /** The same table, for adding routes that need no login, and so tell and change nothing. */
+    public Router forStrangers() {
+        return new Router(routes, NO_LOGIN, false);
     }
 
     /**
@@ -93,8 +116,23 @@ public final class Router {
      */
     public void add(String methods, String pattern, Endpoint endpoint, String... params) {
         for (String method : methods.replace("GET", "GET HEAD").split(" ")) {
-            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params), guard));
+            routes.add(new Route(
+                    method,
+                    pattern,
+                    Target.parse(pattern).segments(),
+                    endpoint,
+                    List.of(params),
+                    guard,
+                    audits && !method.equals("GET") && !method.equals("HEAD")));
         }
+    }
+
+    /** Empty if the request needs a login, as one for a route that does not exist does too. */
+    Optional<Route> findForStrangers(String method, List<String> path) {
+        return routes.stream()
+                .filter(route ->
+                        route.guard().equals(NO_LOGIN) && route.method().equals(method) && route.matches(path))
+                .findFirst();
     }
 
     Route find(String method, List<String> path) {

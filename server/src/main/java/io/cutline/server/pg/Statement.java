@@ -46,6 +46,11 @@ record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implemen
     }
 
     @Override
+    public Optional<String> fetchesFrom() {
+        return prepared.fetchesFrom();
+    }
+
+    @Override
     public boolean isEmpty() {
         return prepared.isEmpty();
     }

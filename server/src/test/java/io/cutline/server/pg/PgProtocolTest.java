@@ -7,6 +7,7 @@ import io.cutline.core.settings.NodeSetting;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
+import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,7 +33,7 @@ class PgProtocolTest {
 
     @BeforeEach
     void listen() throws IOException {
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty(), AuditLog.OFF);
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

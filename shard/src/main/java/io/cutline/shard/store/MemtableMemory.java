@@ -8,6 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class MemtableMemory {
     enum Pressure {
         NONE,
+        /** When no other shard of the node is doing so for a reason that can wait. */
+        FLUSH_IN_TURN,
         FLUSH_SOON,
         FLUSH_NOW
     }
@@ -35,6 +37,9 @@ final class MemtableMemory {
         if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance) {
             return Pressure.FLUSH_NOW;
         }
-        return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;
+        if (shardBytes > limits.oneMemtableBytes() || blamed > allowance / 3 * 2) {
+            return Pressure.FLUSH_SOON;
+        }
+        return blamed > allowance / 2 ? Pressure.FLUSH_IN_TURN : Pressure.NONE;
     }
 }

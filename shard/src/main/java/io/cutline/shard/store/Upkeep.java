@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import io.cutline.core.memory.Workspace;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
@@ -13,13 +14,20 @@ final class Upkeep {
     private final ShardState state;
     private final SegmentWriter writer;
     private final Retention retention;
+    private final SharedResources workshop;
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
 
     private Progress committed;
     private List<Segment> served;
 
-    Upkeep(ShardState state, SegmentWriter writer, Retention retention, List<Segment> served) {
+    Upkeep(
+            ShardState state,
+            SegmentWriter writer,
+            Retention retention,
+            List<Segment> served,
+            SharedResources workshop) {
+        this.workshop = workshop;
         this.state = state;
         this.writer = writer;
         this.retention = retention;
@@ -30,11 +38,16 @@ final class Upkeep {
 
     synchronized void flush() throws IOException {
         ShardState.Frozen frozen = state.freeze();
-        for (Memtable memtable : frozen.memtables()) {
-            writer.add(memtable);
-        }
         if (!frozen.memtables().isEmpty()) {
-            publish();
+            DirectoryReader lucene;
+            // Given back before publishing, which takes the lock that a write holds while it waits for a workspace.
+            try (Workspace workspace = workshop.newWorkspace()) {
+                for (Memtable memtable : frozen.memtables()) {
+                    writer.add(memtable, workspace);
+                }
+                lucene = writer.open();
+            }
+            publish(lucene);
         }
         flushed = frozen.progress();
     }
@@ -57,8 +70,10 @@ final class Upkeep {
         }
     }
 
-    synchronized void commit() throws IOException {
+    /** @param beforeSyncs is told when the work for the CPU is done */
+    synchronized void commit(Runnable beforeSyncs) throws IOException {
         flush();
+        beforeSyncs.run();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
@@ -81,7 +96,11 @@ final class Upkeep {
     }
 
     private synchronized void publish() throws IOException {
-        DirectoryReader lucene = writer.open();
+        publish(writer.open());
+    }
+
+    private void publish(DirectoryReader lucene) throws IOException {
+        assert Thread.holdsLock(this);
         View old;
         try {
             served = writer.segmentsOf(lucene);
@@ -91,6 +110,7 @@ final class Upkeep {
             throw e;
         }
         old.frozenMemtables().forEach(memtable -> memtable.columns().release());
+        workshop.flushed().track(old);
         old.release();
     }
 }

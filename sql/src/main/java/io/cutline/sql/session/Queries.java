@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Limit;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -37,7 +38,10 @@ final class Queries implements QueryResult.Owner {
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
     CancellationToken watch() {
-        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
+        active = new CancellationToken(
+                host.scheduler(),
+                settings.duration(Setting.STATEMENT_TIMEOUT),
+                host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT));
         return active;
     }
 
@@ -65,6 +69,7 @@ final class Queries implements QueryResult.Owner {
                 run(query, values, snapshot),
                 () -> runAtNewerCut(query, values, watch, compiled.columns()),
                 compiled.columns(),
+                new Effects(compiled.effects(), host, settings, transaction, watch),
                 watch,
                 this);
         open.add(result);
@@ -74,7 +79,8 @@ final class Queries implements QueryResult.Owner {
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
-            if (snapshot.report().isPresent()) {
+            if (snapshot.report().isPresent()
+                    && query.planned().compiled().effects().isEmpty()) {
                 // Literals that were lifted are still in the tokens, and a query that has any has no other values.
                 host.recent()
                         .note(
@@ -171,7 +177,14 @@ final class Queries implements QueryResult.Owner {
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
                 settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);
-        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, dynamicFilterMode);
+        return new Engine.Query(
+                planned.compiled().plan(),
+                params,
+                indices,
+                snapshot.cut(),
+                cache,
+                dynamicFilterMode,
+                host.caller().limit(Limit.Resource.QUERY_MEMORY));
     }
 
     @Override

@@ -1,0 +1,71 @@
+package io.cutline.cluster.data;
+
+import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.settings.NodeSettings;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The disk space and the memory that a leader must have left to take a write. These are hard limits. It is {@link
+ * WriteAdmission} that keeps a flood off them.
+ */
+public final class Headroom {
+    /** Room for the commits and merges by which a node gives space back. */
+    private static final long MAX_RESERVE_BYTES = 256 << 20;
+
+    private final FileStore disk;
+    private final long reserveBytes;
+    private final ChildPool underWay;
+
+    /** One that belongs to no node's pool. */
+    Headroom(Path dataFolder) throws IOException {
+        this(dataFolder, MemoryPool.of(NodeSettings.inForce()).child(MemoryUse.WRITES));
+    }
+
+    public Headroom(Path dataFolder, ChildPool underWay) throws IOException {
+        this.underWay = underWay;
+        disk = Files.getFileStore(dataFolder);
+        reserveBytes = Math.min(MAX_RESERVE_BYTES, disk.getTotalSpace() / 20);
+    }
+
+    /** Empty if there is room, and the caller then releases the bytes. */
+    Optional<GroupCalls.Reply.Refused> reserve(int bytes) {
+        if (freeBytes() - bytes < reserveBytes) {
+            return Optional.of(
+                    new GroupCalls.Reply.Refused(ErrorCode.DISK_FULL, "the disk of the shard's leader is nearly full"));
+        }
+        if (!underWay.tryCharge(bytes)) {
+            return Optional.of(new GroupCalls.Reply.Refused(
+                    ErrorCode.OVERLOADED, "the shard's leader has too many writes under way"));
+        }
+        return Optional.empty();
+    }
+
+    /** For a large document that has been read, while it waits to be sent. Writes come first. */
+    boolean admitRead(int bytes) {
+        return underWay.usedBytes() <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+    }
+
+    /** True somewhat before writes are refused, which leaves time to hand over. */
+    boolean isShortOfSpace() {
+        return freeBytes() < 2 * reserveBytes;
+    }
+
+    void release(int bytes) {
+        underWay.release(bytes);
+    }
+
+    private long freeBytes() {
+        try {
+            return disk.getUsableSpace();
+        } catch (IOException e) {
+            return 0;
+        }
+    }
+}
