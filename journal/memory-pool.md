@@ -97,46 +97,6 @@ With both changes, on one busy machine, 160 rounds passed and none failed, ten f
 with 500,000, and 6750 to 6754 with none. The failures had come about once in 400 rounds, so
 **this does not show that a node of 1 GB can no longer be ended.**
 
-## What was still not counted
-
-On the same code the fuzzer passed another 140 rounds. So we read for what it did not send, and added to each round four bulks for four more indices and four
-statements that are costly to read, compile or match. **That ended two nodes in its third round.** One heap held 834 MB of compiled regular expressions: RE2 writes
-each counted repetition out, and one statement had 1,600 patterns of 8,000 instructions. We had expected the write path.
-
-| what | now |
-| --- | --- |
-| `LIKE` with `_`, regular expressions, many rows that share one long text | They count their steps, and each million is a checkpoint. A constant that is slow to fold is left to the query |
-| `translate` | It takes one pass, with a table |
-| a compiled pattern, or the words of `match` | One that is large, or far larger than its text, is compiled for each batch and charged. A regular expression may have 10,000 instructions, by a count that follows its nesting |
-| a statement's literals | Only tokens were charged, so a literal of 20 MB cost 200 bytes. Characters are charged too |
-| a bulk | The copies of its documents are charged. Skipping an update's `doc` no longer keeps its keys |
-| parsing, updating, flushing, and applying a log entry | Each first takes a `Workspace` |
-| flushed memtables that scans hold | They are counted, and past a limit the oldest are discarded |
-| Raft's cache | It is measured five times a second, so the other uses shrink |
-
-A committed write cannot be refused, but it can wait. The oldest `Workspace` never waits, so work that grows as it goes cannot deadlock, and the pool
-is exceeded by one piece of work at most. Only this was built. Charging a flush its worst case at the start would have taken ten times the size of ordinary text, and sent columns
-off the heap for nothing; so a flush is charged what Lucene says that it holds, and the worst case of the next document alone.
-
-Flushed memtables have a child of their own, since in the memtables' child they would make writers wait for flushes that free nothing. Letting an old
-reader go on in the new segment would fail no scan. We did not build that: it changes a part under a running scan, and a mistake there is a wrong answer.
-
-### How it was tested
-
-Each machine had 3 cores, three nodes of 1 GB and the fuzzer, with fresh seeds of ten rounds. A round is twelve statements and six bulks at once.
-
-- The first 250 rounds ended no node, but one lost the reply to a bulk. A client counted as slow once a reply had waited a second for it in all, which a reply of 100,000 items
-  can on a busy machine. Reading now earns that time back, at a megabyte a second.
-- **Then 3,070 rounds passed and none failed,** on 18 machines, four of them with 500,000 documents of 60 columns loaded and queried. The most that a full collection left was 644 MB.
-
-Meanwhile two attacks by hand, which the fuzzer does not make, **still ended nodes.** Both are now in `HungryTest`.
-
-- 150 `GET`s at once of a document of 15 MB ended two. Nothing was charged for them. A leader now answers a `GET` of more than 256 KB with its size, and the asking node charges that and asks again.
-- 48 clients that wrote texts of 14 MB to twelve groups ended all three. The flushes waited their turn, but each had already decoded its document, into 68 MB. They now wait first. The same attack then left
-  688 MB at most after a full collection, and 7 of its 705 requests succeeded; most got 429.
-
-**After those two fixes 170 rounds were run,** and later [920 more](../docs/promises.md#before-cold-nodes-were-mended), and none failed. So the fuzzer's count says that what it sends is safe. It does not say that nothing else can end a node: both of our tries outside it did.
-
 ## Settings
 
 Sixteen system properties were read in five classes, and a misspelt one did nothing. `NodeSetting` now lists them all, and a node refuses a name
@@ -145,6 +105,8 @@ or a value that it does not know. We did not make settings of the children's sha
 
 ## What is still open
 
-The plans of views, Lucene's buffers in a merge, and messages between nodes are in the slack and not counted. Raft's cache is counted but cannot be taken back, so a small heap
-with a hundred busy groups can still be filled by it. An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
+`translate`, and a piece of a `LIKE` pattern with a `_` in it, can still take the product of two lengths. That holds one thread, not the collector, and cannot be cancelled.
+
+Flushed memtables that readers still hold, the plans of views, parsing, Lucene's buffers, and Raft's log cache are in the slack and not counted. Raft's cache grows with the number of busy groups, so a small heap
+with dozens of them needs a smaller pool. An answer that came from a view, of up to 8 MB, counts against its session's limit while a cursor holds it, but not against the pool.
 A divided join does not drop its pages when its reader is idle; it only runs on into the file.

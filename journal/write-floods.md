@@ -17,7 +17,7 @@ item, before it parses the rest. The whole request gets 429. The memory pool sti
 | a fixed number of bytes under way | The right number differs a hundredfold between clusters. |
 | **no more under way to a group than it answered in the last 700 ms** | Chosen. By Little's law that is the wait, on any hardware. |
 
-Only the last was built, as `WriteAdmission`. It applies once writes have queued for 250 ms, so a burst on an idle node is taken whole. It never applies below 16 bulks or 2 MB,
+Only the last was built, as `WriteWindow`. It applies once writes have queued for 250 ms, so a burst on an idle node is taken whole. It never applies below 16 bulks or 2 MB,
 nor to single writes. A group that has stopped answering is left out, so that its fault gets no other group's writes refused.
 
 With the first version, the same flood had **153,600 writes a second acknowledged within 2 s**, with no takeover and no pause over 70 ms, and all was well 5 s later

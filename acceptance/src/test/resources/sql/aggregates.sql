@@ -38,9 +38,9 @@ error SELECT id FROM sales WHERE count(*) > 1
 error SELECT sum(count(*)) FROM sales
 error SELECT count(*) FROM sales GROUP BY 1
 error SELECT code FROM sales GROUP BY 2
-SELECT id, row_number() OVER (ORDER BY id) FROM sales
-SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
-SELECT array_agg(id ORDER BY id) FROM sales
+unsupported SELECT id, row_number() OVER (ORDER BY id) FROM sales
+unsupported SELECT code, count(*) FROM sales GROUP BY ROLLUP (code)
+unsupported SELECT array_agg(id) FROM sales
 
 -- Aggregates that workers begin: before a join, within a union, or beside DISTINCT
 SELECT m.country, count(*), count(s.id), sum(s.part), avg(s.price), min(s.country), count(*) FILTER (WHERE s.paid) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
@@ -52,11 +52,3 @@ SELECT country, count(*), count(DISTINCT code), avg(id) FROM (SELECT country, co
 SELECT country, count(DISTINCT (code, part)), count((code, part)), count(DISTINCT (paid, NULL::int)) FILTER (WHERE id > 0) FROM sales GROUP BY 1
 SELECT m.id, count(s.*) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
 unsupported SELECT code FROM sales GROUP BY DISTINCT code
-
--- DISTINCT calls with different arguments, and groupings that are used twice
-SELECT country, count(DISTINCT code), count(DISTINCT country), avg(DISTINCT qty) FILTER (WHERE paid), max(price), count(*) FROM sales GROUP BY 1
-SELECT count(DISTINCT code), sum(DISTINCT qty), count(*), min(qty) FROM nothings
-SELECT count(DISTINCT (code, qty)), count(DISTINCT code), array_agg(DISTINCT country) FROM sales
-WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT a.code, b.code FROM t a JOIN t b ON a.n = b.n + 1
-WITH t AS (SELECT code, count(*) AS n FROM sales GROUP BY 1) SELECT code, n * 100 / (SELECT sum(n) FROM t) FROM t WHERE code > 'm'
-SELECT code, country, count(*), count(*) FILTER (WHERE code LIKE 'm%'), bool_or(country NOT IN ('DE', NULL)) FROM sales GROUP BY 1, 2

@@ -53,12 +53,10 @@ class FaultCheckTest {
             value = {
                 "rewind-too-far         | 1 Exact              | --no-timing --faults pause",
                 "reuse-unpatched        | 1 Exact              | --no-timing --faults pause --cache on",
-                "names-survive-restart  | 1 Exact              | --no-timing --faults kill --rounds 3 --cache off -Dcutline.key_numbers=on",
                 "newest-readers         | 2 Never torn         | --no-timing --faults pause",
                 "share-held-cut         | 3 Never backwards    | --no-timing --faults pause --beside transactions",
                 "rare-cuts              | 4 Fresh              | --faults pause",
                 "skip-log-on-start      | 5 Durable            | --no-timing --faults kill-all",
-                "write-past-seal        | 5 Durable            | --no-timing --probe-shards 12 --faults split --rounds 2",
                 "no-failover            | 6 Available          | --faults kill --nodes 5",
                 "trust-any-disk         | 7 No stale voice     | --no-timing --faults stale-wiped-down",
                 "write-asks-every-group | 8 Independent shards | --no-timing --faults lost-shard",

@@ -4,7 +4,7 @@ import io.cutline.cluster.admin.ClusterAdmin;
 import io.cutline.cluster.admin.StatusCollector;
 import io.cutline.cluster.data.DataService;
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.data.Headroom;
+import io.cutline.cluster.data.WriteAdmission;
 import io.cutline.cluster.discovery.Discovery;
 import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
@@ -13,6 +13,7 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.net.NettyTransport;
+import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
 import io.cutline.cluster.recovery.ReplicaCalls;
@@ -21,12 +22,10 @@ import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
-import io.cutline.core.settings.NodeSetting;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.store.LuceneShardStore;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -57,7 +56,6 @@ public final class ClusterNode implements AutoCloseable {
     private final Deque<AutoCloseable> parts;
 
     private final MemoryPool memory = MemoryPool.of(NodeSettings.inForce());
-    private final CpuScheduler cpu = new CpuScheduler(NodeSetting.CORES.count());
     private final NettyTransport transport;
     private final PeerHealth health;
     private final Detours detours;
@@ -83,17 +81,13 @@ public final class ClusterNode implements AutoCloseable {
                 false,
                 config.traits());
         DataFolder folder = own(DataFolder.open(config.data(), config.name()));
-        transport = own(new NettyTransport(config.name(), config.bind(), config.tls(), meters));
-        shardStore = own(new LuceneShardStore(memory, cpu, System::nanoTime));
+        transport = own(new NettyTransport(config.name(), config.bind(), config.tls()));
+        shardStore = own(new LuceneShardStore(memory, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
         health = new PeerHealth(transport, pings);
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
-        RatisHost raft = own(new RatisHost(
-                health.transport(),
-                own(new ThreadScheduler("raft")),
-                health,
-                RaftSettings.DEFAULT,
-                memory.child(MemoryUse.LOGS)));
+        RaftHost raft =
+                own(new RatisHost(health.transport(), own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
         discovery = own(new Discovery(self, config.seeds(), transport, folder));
         catalog = new MetadataClient(
@@ -107,7 +101,7 @@ public final class ClusterNode implements AutoCloseable {
                 catalog,
                 raft,
                 shardStore,
-                new Headroom(config.data(), memory.child(MemoryUse.WRITES)),
+                new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
                 InstantSource.system()));
         documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);
@@ -126,11 +120,6 @@ public final class ClusterNode implements AutoCloseable {
                 .baseUnit("entries")
                 .register(meters);
         FunctionCounter.builder("cutline.cut.refusals", data, service -> (double) service.refusals())
-                .register(meters);
-        FunctionCounter.builder("cutline.leads.lost", raft, host -> (double) host.leadsLost())
-                .register(meters);
-        Gauge.builder("cutline.dictionaries", shardStore::dictionaryBytes)
-                .baseUnit("bytes")
                 .register(meters);
         MemoryMeters.register(memory, meters);
         discovery.start(catalog::leader);
@@ -162,11 +151,6 @@ public final class ClusterNode implements AutoCloseable {
         return catalog.joined().copy();
     }
 
-    /** Whether it has joined, and has heard from the metadata's leader in the last few seconds. */
-    public boolean isInTouch() {
-        return catalog.joined().isDone() && catalog.isLeased();
-    }
-
     /** Completes, with a message for the operator, if the node must exit: its folder is another cluster's, say. */
     public CompletableFuture<String> refused() {
         return discovery.refused().applyToEither(catalog.refused(), reason -> reason);
@@ -179,11 +163,6 @@ public final class ClusterNode implements AutoCloseable {
 
     public Optional<UUID> clusterId() {
         return discovery.roster().map(Roster::cluster);
-    }
-
-    /** The node's one scheduler, on which queries run too. */
-    public CpuScheduler cpu() {
-        return cpu;
     }
 
     /** The node's one pool, from which the layers above draw too. */

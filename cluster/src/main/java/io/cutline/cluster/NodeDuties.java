@@ -38,14 +38,7 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
             for (IndexInfo index : state.indices().values()) {
                 ReplicaAssignment.Opener opener =
                         (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
-                index.groupsOn(self)
-                        .forEach(group -> replicas.put(
-                                group.id(),
-                                new ReplicaAssignment(
-                                        group,
-                                        opener,
-                                        (parentFolder, folder, onFilesMoved, onFailure) -> data.inherit(
-                                                index, group, parentFolder, folder, onFilesMoved, onFailure))));
+                index.groupsOn(self).forEach(group -> replicas.put(group.id(), new ReplicaAssignment(group, opener)));
             }
         }
         Set<UUID> deleted = state.deletions().values().stream()

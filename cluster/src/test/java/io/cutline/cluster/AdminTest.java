@@ -48,12 +48,12 @@ class AdminTest {
                     cluster.admin().createIndex("../a", IndexSettings.DEFAULT, MAPPING), ErrorCode.BAD_INDEX_NAME);
 
             cluster.admin()
-                    .putMapping("a", new Mapping(List.of(new Mapping.Field("k", FieldType.KEYWORD))))
+                    .putMapping("a", List.of(new Mapping.Field("k", FieldType.KEYWORD)))
                     .join();
             assertThat(views.get())
                     .allMatch(index -> index.orElseThrow().mapping().field("k").isPresent());
             assertRefused(
-                    cluster.admin().putMapping("a", new Mapping(List.of(new Mapping.Field("k", FieldType.LONG)))),
+                    cluster.admin().putMapping("a", List.of(new Mapping.Field("k", FieldType.LONG))),
                     ErrorCode.BAD_REQUEST);
 
             List<GroupInfo> groups = cluster.groups("a");

@@ -182,8 +182,6 @@ class LearnersTest {
             }
             cluster.write("a", 20);
             cluster.start(lost);
-            // The test may read the metadata from this node, whose catalog is empty until it has joined.
-            assertThat(cluster.node(lost).joined()).succeedsWithin(TestCluster.PATIENCE);
             awaitReplicas(cluster, 3, 2);
         }
     }

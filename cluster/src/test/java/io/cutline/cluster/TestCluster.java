@@ -48,7 +48,6 @@ final class TestCluster implements AutoCloseable {
     private final Map<String, Long> acknowledged = new HashMap<>();
     private List<String> seeds;
     private boolean founded;
-    private int firstWithData;
     private Duration rebuildAfter = Duration.ofMinutes(10);
 
     /** Nodes 0 to {@code seeds - 1} are the seeds. None is started. When all first run, the cluster is founded. */
@@ -109,12 +108,6 @@ final class TestCluster implements AutoCloseable {
         return this;
     }
 
-    /** The nodes below this one hold only the metadata. */
-    TestCluster withDataFrom(int node) {
-        firstWithData = node;
-        return this;
-    }
-
     TestCluster start(int... nodes) throws IOException {
         for (int node : nodes) {
             startAs(node, name(node), disk(node));
@@ -132,7 +125,7 @@ final class TestCluster implements AutoCloseable {
                 "",
                 "",
                 "",
-                node < firstWithData ? new NodeTraits(4, false, true) : NodeTraits.DEFAULT,
+                NodeTraits.DEFAULT,
                 seeds,
                 rebuildAfter,
                 Optional.empty());

@@ -5,7 +5,6 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,7 +14,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,6 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 final class Assembler {
     private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
+
+    /** Clocks are probed at each tick, and a round starts at every second one. */
+    static final Duration TICK = Duration.ofMillis(50);
+
+    /** Time for several probes after the instant, and for healthy followers to apply what the cut will hold. */
+    private static final long ASK_AFTER_NANOS = Duration.ofMillis(200).toNanos();
 
     /**
      * How long cuts wait for a silent group before they leave its index out. An election takes less. A connection that has
@@ -48,7 +52,6 @@ final class Assembler {
     private final MetadataBlob metadataBlob;
 
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
-    private final Set<UUID> vouchedGroups = new HashSet<>();
     private final Deque<Round> unasked = new ArrayDeque<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
@@ -74,8 +77,7 @@ final class Assembler {
         return term;
     }
 
-    /** Clocks are probed at each tick, and a round starts at every second one. */
-    void tick(Timings timings) {
+    void tick() {
         ClusterState state = catalog.state();
         long now = scheduler.nanoTime();
         rounds.removeIf(round -> now - round.instant() > CutCalls.ROUND_LIMIT.toNanos());
@@ -87,8 +89,7 @@ final class Assembler {
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
         branches.probe(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state)));
-        while (!unasked.isEmpty()
-                && now - unasked.getFirst().instant() >= timings.askAfter().toNanos()) {
+        while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
             ask(nodes, unasked.removeFirst());
         }
         publishNewest();
@@ -100,7 +101,6 @@ final class Assembler {
                 .map(GroupInfo::id)
                 .toList();
         groupHeardNanos.keySet().retainAll(new HashSet<>(groups));
-        vouchedGroups.retainAll(groupHeardNanos.keySet());
         Map<UUID, Long> silent = new LinkedHashMap<>();
         for (UUID group : groups) {
             long silence = now - heardNanos(group);
@@ -129,7 +129,6 @@ final class Assembler {
             if (!answers.groups().isEmpty()) {
                 endEpochsWithLosses(whenAsked, answers);
                 round.add(answers);
-                vouchedGroups.addAll(answers.groups().keySet());
                 answers.groups().keySet().forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
                 publishNewest();
             }
@@ -168,13 +167,9 @@ final class Assembler {
                 .ifPresent(round -> publish(round, state));
     }
 
-    /** A new index holds up no other while its groups open and elect their leaders. */
     private boolean isWorthWaitingFor(IndexInfo index) {
-        boolean hasBegun = ledger.highest().containsKey(index.uuid())
-                || index.groups().stream().allMatch(group -> vouchedGroups.contains(group.id()));
-        return hasBegun
-                && index.groups().stream()
-                        .allMatch(group -> scheduler.nanoTime() - heardNanos(group.id()) < PATIENCE_NANOS);
+        return index.groups().stream()
+                .allMatch(group -> scheduler.nanoTime() - heardNanos(group.id()) < PATIENCE_NANOS);
     }
 
     private void publish(Round round, ClusterState state) {

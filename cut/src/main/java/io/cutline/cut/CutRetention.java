@@ -4,12 +4,10 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.relay.Grid;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,12 +31,6 @@ final class CutRetention {
     /** What is passed on replaces what was before, so a renewal that is merely late must not drop out of it. */
     private static final long PASS_ON_FOR_NANOS = Duration.ofSeconds(5).toNanos();
 
-    /**
-     * Among small nodes, neighbours are told again what they know already only this often. Otherwise one long export would have
-     * every node call each of its neighbours several times a second.
-     */
-    private static final long REPEAT_AFTER_NANOS = Duration.ofSeconds(6).toNanos();
-
     private record Heard(CutCalls.Retain retain, long atNanos) {}
 
     private final Transport transport;
@@ -48,9 +40,6 @@ final class CutRetention {
     private final CutBoard board;
     private final Tree tree;
     private final Map<String, Heard> heard = new HashMap<>();
-
-    /** By purpose and hops, what the neighbours have lately been told. Empty unless the nodes are small. */
-    private final Map<String, Heard> told = new HashMap<>();
 
     CutRetention(
             Transport transport, Scheduler scheduler, Catalog catalog, LocalShards shards, CutBoard board, Tree tree) {
@@ -66,9 +55,8 @@ final class CutRetention {
         // Every node has the cuts on offer, so each looks after its own replicas.
         lease("cuts on offer", oldestNumbers(board.onOffer()));
         hold("queries", oldestNumbers(board.inUse()));
-        long passOnNanos = PASS_ON_FOR_NANOS + (areNodesSmall() ? REPEAT_AFTER_NANOS : 0);
-        heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > passOnNanos);
-        Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>(Comparator.reverseOrder());
+        heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > PASS_ON_FOR_NANOS);
+        Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>();
         heard.values()
                 .forEach(old ->
                         byHops.merge(old.retain().hops() - 1, old.retain().indices(), CutRetention::older));
@@ -89,30 +77,7 @@ final class CutRetention {
         return new Grid(catalog.state().nodes().keySet(), tree);
     }
 
-    private boolean areNodesSmall() {
-        return Timings.of(catalog.state()) == Timings.SMALL_NODES;
-    }
-
-    /** Whether the first keeps all that the second would, on as many nodes. */
-    private static boolean covers(CutCalls.Retain told, CutCalls.Retain next) {
-        return told.purpose().equals(next.purpose())
-                && told.hops() >= next.hops()
-                && next.indices().entrySet().stream().allMatch(index -> {
-                    Cut.Numbers kept = told.indices().get(index.getKey());
-                    return kept != null
-                            && kept.epoch() == index.getValue().epoch()
-                            && Arrays.equals(older(kept, index.getValue()).seqNos(), kept.seqNos());
-                });
-    }
-
     private void tell(Grid grid, CutCalls.Retain retain) {
-        told.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() >= REPEAT_AFTER_NANOS);
-        if (told.values().stream().anyMatch(old -> covers(old.retain(), retain))) {
-            return;
-        }
-        if (areNodesSmall()) {
-            told.put(retain.purpose() + ", " + retain.hops(), new Heard(retain, scheduler.nanoTime()));
-        }
         grid.neighbours(transport.self()).forEach(node -> transport.call(node, CutCalls.RETAIN, retain, LEASE));
     }
 

@@ -8,7 +8,6 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.MetadataBlob;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -104,7 +103,7 @@ public final class CutService implements Cuts {
         });
 
         arrivals.serve();
-        scheduler.repeat(() -> Timings.of(catalog.state()).probeEvery(), this::tick);
+        scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
     }
 
@@ -121,7 +120,7 @@ public final class CutService implements Cuts {
         } else if (assembler.isEmpty() || assembler.get().term() != leading.getAsLong()) {
             assembler = Optional.of(new Assembler(leading.getAsLong(), branches, scheduler, catalog, metadataBlob));
         }
-        assembler.ifPresent(current -> current.tick(Timings.of(catalog.state())));
+        assembler.ifPresent(Assembler::tick);
     }
 
     private CompletableFuture<Void> relay(CutCalls.Question question, Consumer<CutCalls.Answers> answers) {

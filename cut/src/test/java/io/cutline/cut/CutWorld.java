@@ -15,8 +15,6 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.NodeTraits;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.simulation.ModelLog;
@@ -88,7 +86,6 @@ final class CutWorld {
 
     private final Bug bug;
     private final Tree tree;
-    private final Map<String, PeerHealth> healths = new HashMap<>();
     private final Map<String, CutService> services = new HashMap<>();
     private final Map<String, Map<UUID, Replica>> replicas = new HashMap<>();
 
@@ -121,15 +118,6 @@ final class CutWorld {
         return new IndexInfo(name, uuid, 0, true, new IndexSettings(infos.size(), 2, 100), Mapping.EMPTY, infos);
     }
 
-    /** From now on every node says that it has one core. */
-    void shrinkNodes() {
-        Map<String, NodeInfo> small = new TreeMap<>();
-        nodes.forEach(name ->
-                small.put(name, new NodeInfo(name, "", "", "", "", true, false, new NodeTraits(1, true, true))));
-        state = state.withNodes(small);
-        healths.values().forEach(health -> health.see(state));
-    }
-
     List<ModelLog<?>> logs() {
         return Stream.<ModelLog<?>>concat(Stream.of(metadata), groups.stream().map(Group::log))
                 .toList();
@@ -150,7 +138,7 @@ final class CutWorld {
         for (Group group : groups.stream()
                 .filter(each -> each.log().members().contains(name))
                 .toList()) {
-            Timeline timeline = new Timeline(node, () -> Timings.of(state));
+            Timeline timeline = new Timeline(node);
             List<Timeline.Note> notes = new ArrayList<>();
             timeline.committed(new long[] {-1});
             local.put(
@@ -163,7 +151,6 @@ final class CutWorld {
         replicas.put(name, local);
         ModelLog<byte[]>.Replica metadataReplica = metadata.open(node, _ -> {});
         PeerHealth health = new PeerHealth(node, node);
-        healths.put(name, health);
         List<ModelLog<?>> own =
                 logs().stream().filter(log -> log.members().contains(name)).toList();
         node.repeat(Duration.ofMillis(200), () -> own.forEach(log -> replaceLeaderIfItLags(name, health, log)));

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts among many nodes: what they cost each node, and what a relay's failure costs. */
 class LargeClusterTest {
@@ -67,65 +66,6 @@ class LargeClusterTest {
     }
 
     @Test
-    void smallNodesMakeFarFewerCallsAndTheirCutsStillGoRoundARelayThatFails() {
-        CutWorld world = world(64, 20, 4, new Tree(4));
-        long quick = callsInASecond(world);
-        world.shrinkNodes();
-        world.sim.run(Duration.ofSeconds(1));
-        assertThat(callsInASecond(world)).isLessThan(quick * 6 / 10);
-        assertThat(oldestMillis(world)).isLessThan(900);
-
-        world.node(world.nodes.getLast()).pause();
-        double oldest = 0;
-        for (int step = 0; step < 100; step++) {
-            world.sim.run(Duration.ofMillis(50));
-            oldest = Math.max(
-                    oldest,
-                    world.nodes.subList(0, 63).stream()
-                            .mapToDouble(node -> world.cuts(node).ageMillis())
-                            .max()
-                            .orElseThrow());
-        }
-        System.out.printf("a paused relay among small nodes: the oldest cut was %.0f ms%n", oldest);
-        assertThat(oldest).isLessThan(2500);
-        assertThat(world.nodes.subList(0, 63)).allMatch(node -> world.cuts(node).ageMillis() < 900);
-    }
-
-    /**
-     * A new assembler on a small node is slow for some seconds: its code is cold, and every node looks for it. All brackets are then
-     * wider than the holds, and a cut needs every one of the groups.
-     */
-    @ParameterizedTest
-    @ValueSource(ints = {60, 120})
-    void cutsResumeSoonUnderANewAssemblerThatIsSlow(int delayMillis) {
-        CutWorld world = world(255, 480, 72, Tree.DEFAULT);
-        world.shrinkNodes();
-        world.sim.run(Duration.ofSeconds(1));
-        List<String> voters = world.metadata.members();
-        world.node(voters.get(0)).crash();
-        world.groups.stream()
-                .map(CutWorld.Group::log)
-                .filter(log -> log.leader().orElseThrow().equals(voters.get(0)))
-                .forEach(log -> log.elect(log.members().get(1), log.members().get(2)));
-        world.sim.run(Duration.ofMillis(1400));
-        world.sim.network().slowDown(voters.get(1), Duration.ofMillis(delayMillis));
-        world.metadata.elect(voters.get(1), voters.get(2));
-        long oldest = 0;
-        for (int step = 0; step < 50; step++) {
-            world.sim.run(Duration.ofMillis(100));
-            oldest = Math.max(oldest, oldestMillis(world));
-        }
-        System.out.printf("a new assembler that is %d ms slow: the oldest cut was %d ms%n", delayMillis, oldest);
-        assertThat(oldest).isLessThan(4200);
-    }
-
-    private static long callsInASecond(CutWorld world) {
-        long before = Arrays.stream(calls(world)).sum();
-        world.sim.run(Duration.ofSeconds(1));
-        return Arrays.stream(calls(world)).sum() - before;
-    }
-
-    @Test
     void aThirdOfTheNodesBeingDownDoesNotBurdenTheRest() {
         CutWorld world = world(216, 1, 1, new Tree(6));
         Map<String, NodeInfo> nodes = new TreeMap<>(world.state.nodes());
@@ -172,29 +112,8 @@ class LargeClusterTest {
     }
 
     @Test
-    void amongSmallNodesACutThatIsHeldLongStaysLeasedForFewCalls() {
+    void aCutThatIsHeldLongIsLeasedEverywhereThoughARelayIsDown() {
         CutWorld world = world(60, 20, 4, new Tree(4));
-        world.shrinkNodes();
-        Map<String, Long> leased = leasesOfOneShard(world);
-        CutLease lease = world.cuts(world.nodes.get(58))
-                .acquire(world.wanted(false, "a"))
-                .join();
-        world.node(world.nodes.get(59)).crash();
-        world.sim.run(Duration.ofSeconds(8));
-        for (int round = 0; round < 3; round++) {
-            assertThat(leased).hasSize(59);
-            assertThat(leased.values()).containsOnly(lease.cut().seqNos(world.state.requireIndex("a"))[0]);
-            leased.clear();
-            world.sim.takeCallCounts();
-            world.sim.run(Duration.ofSeconds(10));
-            assertThat(world.sim.takeCallCounts().get(CutCalls.RETAIN.name()) / 60 / 10)
-                    .as("a node and second")
-                    .isLessThan(4);
-        }
-    }
-
-    /** By node, the lowest number that has been leased. */
-    private static Map<String, Long> leasesOfOneShard(CutWorld world) {
         Map<String, Long> leased = new HashMap<>();
         for (String node : world.nodes) {
             Shard shard = (Shard) Proxy.newProxyInstance(
@@ -209,13 +128,6 @@ class LargeClusterTest {
                                     && index.equals(
                                             world.state.requireIndex("a").uuid())));
         }
-        return leased;
-    }
-
-    @Test
-    void aCutThatIsHeldLongIsLeasedEverywhereThoughARelayIsDown() {
-        CutWorld world = world(60, 20, 4, new Tree(4));
-        Map<String, Long> leased = leasesOfOneShard(world);
         String holder = world.nodes.get(58);
         CutLease lease = world.cuts(holder).acquire(world.wanted(false, "a")).join();
         world.node(world.nodes.get(59)).crash();

@@ -172,16 +172,6 @@ public final class FakeSessions implements Sessions {
         }
 
         @Override
-        public Subtransaction subtransaction() {
-            return () -> status == Status.FAILED;
-        }
-
-        @Override
-        public int processId() {
-            return 1;
-        }
-
-        @Override
         public void fail() {
             status = status == Status.IDLE ? status : Status.FAILED;
         }

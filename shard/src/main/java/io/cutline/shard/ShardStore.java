@@ -1,6 +1,5 @@
 package io.cutline.shard;
 
-import io.cutline.shard.column.Dictionaries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -25,8 +24,6 @@ public interface ShardStore extends AutoCloseable {
      * @throws io.cutline.core.CutlineException TOO_MANY_TERMS if a list is longer than the index allows
      */
     Scanner scanner(UUID index, ScanSpec spec);
-
-    Dictionaries dictionaries();
 
     @Override
     void close();

@@ -6,9 +6,7 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,9 +30,6 @@ public final class SimNode implements Scheduler, Transport {
     private final Map<String, Handler<?, ?>> handlers = new HashMap<>();
     private final List<Runnable> heldByPause = new ArrayList<>();
     private final Set<String> peers = new HashSet<>();
-    private final Deque<Runnable> inbox = new ArrayDeque<>();
-    private long messageCostNanos;
-    private long busyUntilNanos;
     private long calls;
     private long repliedBytes;
     private State state = State.RUNNING;
@@ -47,34 +42,6 @@ public final class SimNode implements Scheduler, Transport {
 
     public SimClock clock() {
         return clock;
-    }
-
-    /** From now on it has one core, and each call that it receives takes this much of that. The others wait in its sockets. */
-    public void chargeForCalls(Duration each) {
-        messageCostNanos = each.toNanos();
-    }
-
-    /** Keeps that core from the next call for so much longer. */
-    public void compute(Duration time) {
-        busyUntilNanos = Math.max(busyUntilNanos, simulation.nowNanos()) + time.toNanos();
-    }
-
-    private void accept(Runnable call) {
-        if (messageCostNanos == 0) {
-            runNow(call);
-        } else if (inbox.add(call) && inbox.size() == 1) {
-            readNext();
-        }
-    }
-
-    private void readNext() {
-        compute(Duration.ofNanos(messageCostNanos));
-        simulation.afterNanos(busyUntilNanos - simulation.nowNanos(), () -> {
-            runNow(inbox.remove());
-            if (!inbox.isEmpty()) {
-                readNext();
-            }
-        });
     }
 
     /** How many calls this process has made or handled. */
@@ -171,7 +138,7 @@ public final class SimNode implements Scheduler, Transport {
         simulation.network().send(name, node, () -> {
             Optional<SimNode> peer = simulation.node(node).filter(found -> !found.hasCrashed());
             if (peer.isPresent()) {
-                peer.get().accept(() -> peer.get().handle(this, rpc, encoded, reply));
+                peer.get().runNow(() -> peer.get().handle(this, rpc, encoded, reply));
             } else {
                 receive(node, () -> reply.completeExceptionally(new NoReply(node, "connection refused")));
             }

@@ -27,11 +27,6 @@ public interface Prepared {
     /** Empty if the statement gives no rows, as SET does. */
     Optional<List<Column>> columns();
 
-    /** The cursor that a FETCH reads. Its columns are the statement's, although {@link #columns} cannot know them. */
-    default Optional<String> fetchesFrom() {
-        return Optional.empty();
-    }
-
     /** Whether the text held no statement at all. Running it does nothing. */
     boolean isEmpty();
 }

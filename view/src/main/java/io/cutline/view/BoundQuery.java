@@ -1,8 +1,6 @@
 package io.cutline.view;
 
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.core.CutlineException;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireOut;
@@ -23,16 +21,7 @@ record BoundQuery(Engine.Query query) {
     /** Empty if its plan is of a kind whose answer cannot be kept. */
     static Optional<BoundQuery> of(Engine.Query query) {
         Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        Plan plan;
-        try {
-            plan = bind(query.plan(), binding);
-        } catch (CutlineException e) {
-            if (e.code() != ErrorCode.OUT_OF_MEMORY && e.code() != ErrorCode.TOO_COMPLEX) {
-                throw e;
-            }
-            // Its arrays are too long, or too slow to compute, to be kept as lists.
-            return Optional.empty();
-        }
+        Plan plan = bind(query.plan(), binding);
         return MaterializedView.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
     }
 

@@ -129,21 +129,17 @@ final class ViewRefresh implements Pass, AutoCloseable {
 
     @Override
     public void handle(long rows) {
-        checkpoint();
+        CpuScheduler.checkpoint();
+        if (stopped.isDone()) {
+            throw stopped.join();
+        }
         spend(ViewCosts.PER_ROW_HANDLED * rows);
         memory.add(BYTES_PER_ROW * rows);
     }
 
     @Override
     public MemoryAccount memory() {
-        return MemoryAccount.of(memory, this::checkpoint);
-    }
-
-    private void checkpoint() {
-        CpuScheduler.checkpoint();
-        if (stopped.isDone()) {
-            throw stopped.join();
-        }
+        return memory;
     }
 
     private void spend(long more) {

@@ -71,12 +71,7 @@ final class ViewRun implements Execution {
 
     private void start() {
         bound = bind();
-        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.settings.eager()
-                ? engine.sightings.last(known.localHash())
-                : engine.sightings.lastIfWorthAView(
-                        known.localHash(),
-                        Numbers.writes(query),
-                        engine.host.scheduler().nanoTime()));
+        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.sightings.last(known.localHash()));
         if (last.isPresent()) {
             String owner = engine.owners
                     .of(bound.orElseThrow())

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
-/** Nodes, two unless a test says otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+/** Two nodes, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
 final class SecuredCluster implements AutoCloseable {
     static final String SECRET = "eyes-only";
 
@@ -46,13 +46,9 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     SecuredCluster() throws IOException {
-        this(LocalCluster.ofNodes(2));
-    }
-
-    SecuredCluster(LocalCluster.Builder builder) throws IOException {
         cutline(environment, "security", "--dir=" + folder, "localhost").require();
         http = HttpClient.newBuilder().sslContext(admin.tls()).build();
-        nodes = builder.heap("512m").environment(environment).start();
+        nodes = LocalCluster.ofNodes(2).heap("512m").environment(environment).start();
         for (String index : List.of("sales", "payroll")) {
             send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
                     .require();
@@ -97,16 +93,15 @@ final class SecuredCluster implements AutoCloseable {
         return send(nodes.node(0).http(), login, request, body);
     }
 
-    /** The request is a method and a path, and the body is JSON with single quotes. A null login sends none. */
+    /** The request is a method and a path, and the body is JSON with single quotes. */
     Response send(String address, Login login, String request, String body) {
         String[] parts = request.split(" ", 2);
-        HttpRequest.Builder made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
-                .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
-        if (login != null) {
-            made.header("Authorization", login.authorization());
-        }
-        HttpResponse<String> response = http.sendAsync(made.build(), HttpResponse.BodyHandlers.ofString())
-                .join();
+        HttpRequest made = HttpRequest.newBuilder(URI.create("https://" + address + parts[1]))
+                .header("Authorization", login.authorization())
+                .method(parts[0], HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+                .build();
+        HttpResponse<String> response =
+                http.sendAsync(made, HttpResponse.BodyHandlers.ofString()).join();
         return new Response(response.statusCode(), response.body());
     }
 

@@ -3,7 +3,7 @@ package io.cutline.acceptance.memory;
 import java.util.random.RandomGenerator;
 
 /** Random bulks for a few ids, whose documents cost far more to parse, index or update than their size suggests. */
-record HungryDocuments(RandomGenerator random, String index) {
+record HungryDocuments(RandomGenerator random) {
     private static final int IDS = 6;
     private static final int[] SIZES = {100_000, 2_000_000, 15_000_000};
 
@@ -19,7 +19,7 @@ record HungryDocuments(RandomGenerator random, String index) {
     }
 
     private String action(String name) {
-        return "{\"" + name + "\":{\"_index\":\"" + index + "\",\"_id\":\"" + random.nextInt(IDS) + "\"}}\n";
+        return "{\"" + name + "\":{\"_index\":\"changing\",\"_id\":\"" + random.nextInt(IDS) + "\"}}\n";
     }
 
     private String document(int bytes) {

@@ -123,7 +123,7 @@ final class RandomTerms {
         };
     }
 
-    String typedLiteral(Kind kind) {
+    private String typedLiteral(Kind kind) {
         return switch (kind) {
             case SMALL -> "(" + (dice.below(dice.percent(70) ? 10 : 100) - 1) + ")";
             case LARGE -> "(" + RandomTables.key(dice) + ")";

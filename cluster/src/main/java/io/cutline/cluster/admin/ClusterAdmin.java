@@ -7,9 +7,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.recovery.ReplicaCalls;
-import io.cutline.cluster.state.AccessChange;
 import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
@@ -19,6 +17,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -81,19 +80,12 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> createIndex(
-            String name, IndexSettings settings, Mapping mapping, List<AliasChange> aliases) {
+    public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
         return run(() -> {
             IndexRules.checkName(name);
             List<GroupInfo> groups = InitialPlacement.groups(awaitFounders(), settings, new SecureRandom());
-            IndexInfo index = new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups);
-            for (AliasChange alias : aliases) {
-                index = alias.applyTo(index);
-            }
-            long version = change(new Command.CreateIndex(index));
-            if (!aliases.isEmpty()) {
-                metadata.spreadToHolders(version).get();
-            }
+            change(new Command.CreateIndex(
+                    new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
             awaitOpen(name);
         });
     }
@@ -126,50 +118,26 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> changeAccess(List<AccessChange> changes) {
-        return run(() -> {
-            var command = new Command.ChangeAccess(changes);
-            change(command.inOlderForm().orElse(command));
-        });
+    public CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights) {
+        return run(() -> change(new Command.PutUser(name, verifier, rights)));
     }
 
     @Override
-    public CompletableFuture<Void> putMapping(String index, Mapping added) {
+    public CompletableFuture<Void> deleteUser(String name) {
+        return run(() -> change(new Command.DeleteUser(name)));
+    }
+
+    @Override
+    public CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
         return run(() -> {
-            change(new Command.PutMapping(index, added));
+            change(new Command.PutMapping(index, fields));
             documents.pushMapping(awaitOpen(index)).get();
         });
-    }
-
-    @Override
-    public CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields) {
-        return metadata.submit(new Command.OfferFields(index, fields))
-                .thenCompose(metadata::spread)
-                .thenApply(state -> state.requireIndex(index));
-    }
-
-    @Override
-    public CompletableFuture<Void> keepDeletes(String index, long millis) {
-        return run(() -> {
-            change(new Command.KeepDeletes(index, millis));
-            documents.pushMapping(awaitOpen(index)).get();
-        });
-    }
-
-    @Override
-    public CompletableFuture<Void> changeAliases(List<AliasChange> changes) {
-        return run(() -> metadata.spreadToHolders(change(new Command.ChangeAliases(changes)))
-                .get());
     }
 
     @Override
     public CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced) {
         return run(() -> change(new Command.SetReplicas(index, replicas, forced)));
-    }
-
-    @Override
-    public CompletableFuture<Void> setGroups(String index, int groups) {
-        return run(() -> change(new Command.SetGroups(index, groups)));
     }
 
     @Override
@@ -193,7 +161,8 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 return;
             }
             IndexInfo index = state.requireIndex(name);
-            Survey survey = surveyOnceOpen(state, index);
+            Survey survey =
+                    new Survey(state, true, replicas.ask(state.nodes().keySet()).get());
             RandomGenerator random = new SecureRandom();
             List<GroupChange> changes = index.groups().stream()
                     .filter(group -> group.started() && survey.leader(group).isEmpty())
@@ -212,28 +181,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             }
             awaitOpen(name);
         });
-    }
-
-    /** A replica that has yet to open, after a restart or a split, would be taken for lost and dropped. */
-    private Survey surveyOnceOpen(ClusterState state, IndexInfo index) throws InterruptedException, ExecutionException {
-        long start = System.nanoTime();
-        while (true) {
-            Survey survey =
-                    new Survey(state, true, replicas.ask(state.nodes().keySet()).get());
-            List<String> opening = index.groups().stream()
-                    .filter(group -> group.started() && survey.leader(group).isEmpty())
-                    .flatMap(group -> group.hosts().stream().filter(node -> survey.mayYetOpen(group, node)))
-                    .distinct()
-                    .toList();
-            if (opening.isEmpty()) {
-                return survey;
-            }
-            if (System.nanoTime() - start > OPEN_LIMIT.toNanos()) {
-                throw ErrorCode.UNAVAILABLE.error(
-                        opening, " have yet to open replicas of [", index.name(), "]: try again, or stop them");
-            }
-            Thread.sleep(SURVEY_EVERY);
-        }
     }
 
     /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */

@@ -51,22 +51,6 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                 .toList();
     }
 
-    /** Whether the node answers, and is on its way to open the group from its own files or its parent's, or has not heard of it. */
-    boolean mayYetOpen(GroupInfo group, String node) {
-        ReplicaCalls.NodeReport report = reports.get(node);
-        if (report == null
-                || report(group, node)
-                        .filter(own ->
-                                own.running().isPresent() || !own.trouble().isEmpty())
-                        .isPresent()) {
-            return false;
-        }
-        return report.stateVersion() < state.version()
-                || Stream.concat(Stream.of(group.id()), group.origin().map(GroupInfo.Origin::parent).stream())
-                        .map(report.replicas()::get)
-                        .anyMatch(replica -> replica != null && replica.intact());
-    }
-
     /** Whether the node's replica leads, or is a sound voter or learner that keeps up with the leader. */
     boolean isStarted(GroupInfo group, String node) {
         Optional<ReplicaReport> report = report(group, node).filter(ReplicaReport::intact);

@@ -18,12 +18,7 @@ import java.util.function.Supplier;
  * follow do not come in a burst. Where commits outlast their slots, as on a slow disk, groups overlap and the round stays on time.
  */
 final class Checkpoints implements AutoCloseable {
-    /** A commit and its merge take tens of milliseconds. With one or two cores, short slots would leave none for queries for seconds. */
-    private static final long LONGEST_SLOT_NANOS = Duration.ofMillis(
-                    Runtime.getRuntime().availableProcessors() <= 2 ? 800 : 100)
-            .toNanos();
-
-    private static final long LOOK_EVERY_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long LONGEST_SLOT_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A small shard's commit mostly waits for its syncs. */
     private static final int MOST_GROUPS_AT_ONCE = 8;
@@ -73,7 +68,7 @@ final class Checkpoints implements AutoCloseable {
 
     private void awaitSlot(long dueNanos) {
         for (long left; hurried.get() == 0 && (left = dueNanos - System.nanoTime()) > 0; ) {
-            LockSupport.parkNanos(Math.min(left, LOOK_EVERY_NANOS));
+            LockSupport.parkNanos(Math.min(left, LONGEST_SLOT_NANOS));
         }
     }
 

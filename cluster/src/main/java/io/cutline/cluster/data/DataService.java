@@ -1,14 +1,12 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.CorruptReplicaException;
+import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.RatisHost;
-import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
@@ -30,24 +28,18 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
-import org.apache.lucene.util.IORunnable;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
-
-    /** The answers of this node's other groups wait for it. */
-    private static final Duration SYNC_FOR_A_CUT = Duration.ofMillis(500);
-
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
     private final Catalog catalog;
-    private final RatisHost raftHost;
+    private final RaftHost raftHost;
     private final ShardStore store;
-    private final Headroom headroom;
+    private final WriteAdmission admission;
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
@@ -60,25 +52,20 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             new LinkedBlockingQueue<>(MAX_QUEUED_READS),
             Thread.ofPlatform().name("group-reads-", 0).daemon().factory());
     private final Checkpoints checkpoints;
-    private final SplitTimelines splits;
 
     public DataService(
             Transport transport,
             Catalog catalog,
-            RatisHost raftHost,
+            RaftHost raftHost,
             ShardStore store,
-            Headroom headroom,
+            WriteAdmission admission,
             InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
         this.raftHost = raftHost;
         this.store = store;
-        this.headroom = headroom;
+        this.admission = admission;
         this.wallClock = wallClock;
-        splits = new SplitTimelines(
-                group -> Optional.ofNullable(replicas.get(group)).map(GroupReplica::machine),
-                () -> catalog.sync().orTimeout(SYNC_FOR_A_CUT.toMillis(), TimeUnit.MILLISECONDS),
-                raftHost.termChecks());
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
         // Nodes that start together should not commit together.
@@ -95,67 +82,20 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      */
     public GroupReplica open(IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure)
             throws IOException {
-        return open(
-                index,
-                group,
-                folder,
-                onFailure,
-                (opener, timeline) -> new GroupMachine(folder, group, opener, timeline));
-    }
-
-    /**
-     * Moves a child's shards from its parent's folder to its own, and opens it. Empty, with nothing changed, if the parent's
-     * replica cannot provide them. That replica must neither open nor close meanwhile.
-     *
-     * @param onFilesMoved runs when the folder is complete and durable, before the replica takes part in its group
-     */
-    public Optional<Replica> inherit(
-            IndexInfo index,
-            GroupInfo child,
-            Path parentFolder,
-            Path folder,
-            IORunnable onFilesMoved,
-            Consumer<Throwable> onFailure)
-            throws IOException {
-        GroupInfo.Origin origin = child.origin().orElseThrow();
-        Optional<GroupReplica> parent = Optional.ofNullable(replicas.get(origin.parent()));
-        Optional<Inheritance> found = Inheritance.find(child, parentFolder, folder, parent.map(GroupReplica::machine));
-        if (found.isEmpty()) {
-            return Optional.empty();
-        }
-        found.get().announce(raftHost.termChecks());
-        found.get().moveFiles(cause -> onFailure.accept(asReplicaFailure(cause)));
-        raftHost.beginLog(child.id(), logIn(folder), Inheritance.sealOf(origin), origin.voters());
-        onFilesMoved.run();
-        return Optional.of(open(index, child, folder, onFailure, found.get()::open));
-    }
-
-    private static Path logIn(Path folder) {
-        return folder.resolve("log");
-    }
-
-    private interface MachineOpener {
-        GroupMachine open(GroupFiles.Opener shards, Timeline timeline) throws IOException;
-    }
-
-    private GroupReplica open(
-            IndexInfo index, GroupInfo group, Path folder, Consumer<Throwable> onFailure, MachineOpener machines)
-            throws IOException {
         Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
         IndexSettings settings = index.settings();
         GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
                 shardFolder,
                 new ShardStore.Settings(index.uuid(), group.firstShard(), shard, settings.maxTermsCount()),
                 failed::accept);
-        Timeline timeline = new Timeline(holds, () -> Timings.of(catalog.state()));
-        GroupMachine machine = machines.open(opener, timeline);
+        Timeline timeline = new Timeline(holds);
+        GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
         try {
-            RaftReplica raft = raftHost.open(group.id(), logIn(folder), group.members(), machine, failed);
-            GroupLeader leader = new GroupLeader(raft, machine, timeline, headroom, holds, wallClock);
+            RaftReplica raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
+            GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
             GroupReplica replica = new GroupReplica(
                     machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
             replicas.put(group.id(), replica);
-            machine.whenSealed().thenRun(replica::checkpointNow);
             return replica;
         } catch (IOException | RuntimeException e) {
             machine.close();
@@ -185,7 +125,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         for (IndexInfo known : catalog.state().indices().values()) {
             if (known.uuid().equals(index) && known.epoch() == epoch) {
                 GroupInfo group = known.groupOf(shard);
-                GroupReplica replica = replicaOrParent(group);
+                GroupReplica replica = replicas.get(group.id());
                 boolean placedHere = group.members().contains(self)
                         || group.target().contains(self)
                         || group.learners().members().contains(self)
@@ -196,17 +136,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             }
         }
         return Optional.empty();
-    }
-
-    /** Until a child is open its shards are read through its parent, so that queries do not wait for a split. May be null. */
-    private GroupReplica replicaOrParent(GroupInfo group) {
-        GroupReplica replica = replicas.get(group.id());
-        if (replica != null || group.origin().isEmpty()) {
-            return replica;
-        }
-        GroupInfo.Origin origin = group.origin().get();
-        GroupReplica parent = replicas.get(origin.parent());
-        return parent != null && parent.seal().equals(Optional.of(Inheritance.sealOf(origin))) ? parent : null;
     }
 
     /** The most entries that any replica here knows to be committed, and has not applied. */
@@ -220,27 +149,19 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     @Override
     public CompletableFuture<Optional<Timeline.Vouched>> committedAt(UUID group, long early, long late) {
         GroupReplica replica = replicas.get(group);
-        Optional<GroupInfo> listed = catalog.state()
-                .dataGroups()
-                .filter(now -> now.id().equals(group))
-                .findAny();
-        Supplier<CompletableFuture<Optional<Timeline.Vouched>>> inSplit =
-                () -> listed.map(now -> splits.committedAt(now, early, late))
-                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
-        if (replica == null) {
-            return inSplit.get();
-        }
-        if (listed.filter(now -> replica.wasLeftBehindBy(now, self)).isPresent()) {
+        boolean speaks = replica != null
+                && catalog.state()
+                        .dataGroups()
+                        .noneMatch(now -> now.id().equals(group) && replica.wasLeftBehindBy(now, self));
+        if (!speaks) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return replica.committedAt(early, late)
-                .thenCompose(answer -> answer.isPresent() ? CompletableFuture.completedFuture(answer) : inSplit.get())
-                .thenApply(answer -> {
-                    if (answer.isEmpty() && replica.raft().role() == RaftReplica.Role.LEADER) {
-                        refusals.increment();
-                    }
-                    return answer;
-                });
+        return replica.committedAt(early, late).thenApply(answer -> {
+            if (answer.isEmpty() && replica.raft().role() == RaftReplica.Role.LEADER) {
+                refusals.increment();
+            }
+            return answer;
+        });
     }
 
     /** How often a leader here has declined to vouch for an instant. */

@@ -6,7 +6,6 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Relays;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
-import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
@@ -28,7 +27,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
 public final class Documents {
@@ -37,9 +35,6 @@ public final class Documents {
 
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
-
-    /** A document up to this size is read without any memory being charged. A wider one takes a second call. */
-    static final int NARROW_BYTES = 256 << 10;
 
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
 
@@ -52,7 +47,7 @@ public final class Documents {
     private final Map<Destination, Batcher<Chunk, List<WriteResult>>> calls = new ConcurrentHashMap<>();
 
     /** By the index's name. */
-    private final Map<String, WriteAdmission> admissions = new ConcurrentHashMap<>();
+    private final Map<String, WriteWindow> windows = new ConcurrentHashMap<>();
 
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
         this(transport, scheduler, health, catalog, Tree.DEFAULT);
@@ -61,26 +56,20 @@ public final class Documents {
     Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
-        context =
-                new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health, catalog));
+        context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health));
         scheduler.repeat(FORGET_EVERY, this::forgetUnused);
     }
 
-    /** Indices and groups come and go. A batcher or an admission that is forgotten still sees its own writes to the end. */
+    /** Indices and groups come and go. A batcher or a window that is forgotten still sees its own writes to the end. */
     private void forgetUnused() {
         calls.clear();
-        admissions.values().removeIf(WriteAdmission::isIdle);
+        windows.values().removeIf(WriteWindow::isIdle);
     }
 
     /** Throws OVERLOADED if writes to this index already wait too long. Cheap, so that a bulk is refused before it is parsed. */
     public void requireRoom(String index) {
-        List<IndexInfo> named = context.catalog().state().named(index);
-        named.forEach(each -> requireRoomIn(each.name()));
-    }
-
-    private void requireRoomIn(String index) {
-        WriteAdmission admission = admissions.get(index);
-        if (admission != null && !admission.admits()) {
+        WriteWindow window = windows.get(index);
+        if (window != null && !window.admits()) {
             throw ErrorCode.OVERLOADED.error(
                     "writes to [",
                     index,
@@ -88,30 +77,17 @@ public final class Documents {
         }
     }
 
-    /** The open index of this name or alias. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
+    /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
     public CompletableFuture<IndexInfo> resolve(String name) {
-        return resolve(name, false);
-    }
-
-    /** As {@link #resolve}, where an alias of several indices stands for the one that takes its writes. */
-    public CompletableFuture<IndexInfo> resolveForWrites(String name) {
-        return resolve(name, true);
-    }
-
-    private CompletableFuture<IndexInfo> resolve(String name, boolean forWrites) {
-        ClusterState known = context.catalog().state();
-        Optional<IndexInfo> index = known.index(name).filter(IndexInfo::open);
-        if (index.isPresent()) {
-            return CompletableFuture.completedFuture(index.get());
+        Optional<IndexInfo> known = context.catalog().state().index(name).filter(IndexInfo::open);
+        if (known.isPresent()) {
+            return CompletableFuture.completedFuture(known.get());
         }
-        // Nothing fences the index that an alias used to name, so a node that is out of touch must not go by one.
-        boolean isAlias = known.index(name).isEmpty() && !known.named(name).isEmpty();
-        return (isAlias ? context.catalog().leased() : context.catalog().sync()).thenApply(state -> {
-            state.requireNoDeletion(name);
-            return state.resolve(name, forWrites)
-                    .filter(IndexInfo::open)
-                    .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
-        });
+        return context.catalog()
+                .sync()
+                .thenApply(state -> Optional.of(state.requireIndex(name))
+                        .filter(IndexInfo::open)
+                        .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]")));
     }
 
     /**
@@ -134,16 +110,15 @@ public final class Documents {
             byGroup.computeIfAbsent(index.groupOf(shard).id(), _ -> new ArrayList<>())
                     .add(new Routed(i, shard, writes.get(i)));
         }
-        WriteAdmission admission =
-                admissions.computeIfAbsent(index.name(), _ -> new WriteAdmission(context.scheduler()::nanoTime));
-        admission.bulkBegan();
-        Bulk bulk = new Bulk(index, admission, results);
+        WriteWindow window = windows.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
+        window.bulkBegan();
+        Bulk bulk = new Bulk(index, window, results);
         return forEachGroup(index, group -> sendFrom(0, bulk, group, byGroup.getOrDefault(group.id(), List.of())))
-                .whenComplete((_, _) -> admission.bulkEnded())
+                .whenComplete((_, _) -> window.bulkEnded())
                 .thenApply(_ -> Arrays.asList(results));
     }
 
-    private record Bulk(IndexInfo index, WriteAdmission admission, WriteResult[] results) {}
+    private record Bulk(IndexInfo index, WriteWindow window, WriteResult[] results) {}
 
     private record Routed(int position, int shard, Write write) {}
 
@@ -163,7 +138,7 @@ public final class Documents {
         List<Routed> chunk = writes.subList(start, end);
         IndexInfo index = bulk.index();
         WriteResult[] results = bulk.results();
-        WriteAdmission.Sent sent = bulk.admission().send(group.id(), bytes);
+        WriteWindow.Sent sent = bulk.window().send(group.id(), bytes);
         return calls.computeIfAbsent(
                         new Destination(group.id(), index.epoch(), group.shardCount()),
                         _ -> new Batcher<>(context.scheduler(), MOST_WAIT_FOR_CALL, this::sendTogether))
@@ -227,28 +202,11 @@ public final class Documents {
         return forEachGroup(index, group -> apply(index, group, List.of())).thenAccept(_ -> {});
     }
 
-    /**
-     * The document as of some moment during the call.
-     *
-     * @param makeRoom is told how many more bytes a wide document needs, before that is fetched. It runs on a thread of its own, and may throw
-     */
-    public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
-        return get(index, id, NARROW_BYTES, makeRoom);
-    }
-
-    private CompletableFuture<Lookup> get(IndexInfo index, String id, int mostBytes, IntConsumer makeRoom) {
+    /** The document as of some moment during the call. */
+    public CompletableFuture<Lookup> get(IndexInfo index, String id) {
         int shard = index.shardOf(id);
-        return LeaderCall.start(context, index, index.groupOf(shard), new Operation.Get(shard, id, mostBytes))
-                .thenCompose(result -> {
-                    if (!(result instanceof Result.TooWide(int bytes))) {
-                        return CompletableFuture.completedFuture(((Result.Found) result).lookup());
-                    }
-                    // With some to spare, since the document may be growing.
-                    int roomBytes = bytes + bytes / 8;
-                    return CompletableFuture.runAsync(
-                                    () -> makeRoom.accept(roomBytes - mostBytes), Thread::startVirtualThread)
-                            .thenCompose(_ -> get(index, id, roomBytes, makeRoom));
-                });
+        return LeaderCall.start(context, index, index.groupOf(shard), new Operation.Get(shard, id))
+                .thenApply(result -> ((Result.Found) result).lookup());
     }
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */

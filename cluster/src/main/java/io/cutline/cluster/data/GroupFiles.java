@@ -5,23 +5,14 @@ import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.Added;
 import io.cutline.shard.Shard;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
@@ -34,19 +25,8 @@ import org.apache.lucene.util.IOUtils;
 final class GroupFiles implements AutoCloseable {
     private static final String CHECKPOINT = "checkpoint";
 
-    /** A small shard's commit mostly waits for its syncs. */
-    private static final int COMMITS_AT_ONCE = 16;
-
     /** The group's state after one entry. The numbers show up a shard whose files have gone missing. */
-    record Checkpoint(
-            Machine.Position position,
-            Mapping mapping,
-            long[] seqNos,
-            @Added(tag = 0) boolean sealed) {
-        Optional<Machine.Position> seal() {
-            return sealed ? Optional.of(position) : Optional.empty();
-        }
-    }
+    record Checkpoint(Machine.Position position, Mapping mapping, long[] seqNos) {}
 
     interface Opener {
         Shard open(Path folder, int shard) throws IOException;
@@ -55,9 +35,6 @@ final class GroupFiles implements AutoCloseable {
     private final Path folder;
     private final int firstShard;
     private final List<Shard> shards = new ArrayList<>();
-    /** Those that a child now owns. They can still be read through this group. */
-    private final Set<Shard> released = new HashSet<>();
-
     private volatile Checkpoint checkpoint;
     private boolean closed;
 
@@ -78,8 +55,8 @@ final class GroupFiles implements AutoCloseable {
     private void open(GroupInfo group, Opener opener) throws IOException {
         Files.createDirectories(folder);
         long[] none = LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
-        checkpoint =
-                checkpointIn(folder).orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none, false));
+        checkpoint = CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class)
+                .orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none));
         for (int i = 0; i < group.shardCount(); i++) {
             Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
             shards.add(opener.open(shardFolder, firstShard + i));
@@ -89,20 +66,8 @@ final class GroupFiles implements AutoCloseable {
         }
     }
 
-    static Optional<Checkpoint> checkpointIn(Path folder) throws IOException {
-        return CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class);
-    }
-
-    static void writeCheckpoint(Path folder, Checkpoint checkpoint) throws IOException {
-        CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, checkpoint);
-    }
-
-    static String nameOfShard(int shard) {
-        return "shard-" + shard;
-    }
-
     private String nameOf(int position) {
-        return nameOfShard(firstShard + position);
+        return "shard-" + (firstShard + position);
     }
 
     List<Shard> shards() {
@@ -125,53 +90,18 @@ final class GroupFiles implements AutoCloseable {
     void save(Checkpoint reached, Runnable betweenShards) throws IOException {
         for (int i = 0; i < shards.size(); i++) {
             // Even writes that all failed have moved the shard's clock, by which tombstones expire.
-            try (var _ = shards.get(i).awaitFlushTurn()) {
-                whileOpen(shards.get(i)::commit);
-            }
+            whileOpen(shards.get(i)::commit);
             if (reached.seqNos()[i] != checkpoint.seqNos()[i]) {
                 betweenShards.run();
             }
         }
-        record(reached);
-    }
-
-    /** As {@link #save}, for when writes are waiting. */
-    void saveAtOnce(Checkpoint reached) throws IOException {
         whileOpen(() -> {
-            try (ExecutorService threads = Executors.newFixedThreadPool(
-                    COMMITS_AT_ONCE,
-                    Thread.ofPlatform().name("commits-", 0).daemon().factory())) {
-                List<Future<Shard>> commits = shards.stream()
-                        .map(shard -> threads.submit(() -> {
-                            shard.commit();
-                            return shard;
-                        }))
-                        .toList();
-                for (Future<Shard> commit : commits) {
-                    commit.get();
-                }
-            } catch (ExecutionException e) {
-                throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException();
-            }
-        });
-        record(reached);
-    }
-
-    private void record(Checkpoint reached) throws IOException {
-        whileOpen(() -> {
-            if (reached.position().index() <= checkpoint.position().index()) {
-                // A quicker checkpoint has overtaken this one.
-                return;
-            }
             if (checkpoint.position().equals(Machine.Position.NONE)) {
                 // The first checkpoint must not outlive the folders that it speaks for.
                 IOUtils.fsync(folder, true);
                 IOUtils.fsync(folder.getParent(), true);
             }
-            writeCheckpoint(folder, reached);
+            CheckedFile.write(folder.resolve(CHECKPOINT), Checkpoint.class, reached);
             checkpoint = reached;
         });
     }
@@ -179,26 +109,12 @@ final class GroupFiles implements AutoCloseable {
     void verify() throws IOException {
         try {
             for (Shard shard : shards) {
-                // Without the lock, which a split must not wait for.
-                shard.verify();
+                whileOpen(shard::verify);
             }
-            whileOpen(() -> checkpointIn(folder));
-        } catch (IOException | RuntimeException e) {
-            // Files that have been closed meanwhile may be gone, which is no damage.
-            whileOpen(() -> {
-                if (e instanceof CorruptIndexException) {
-                    throw new CorruptReplicaException(e.getMessage(), e);
-                }
-                throw e;
-            });
+            whileOpen(() -> CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class));
+        } catch (CorruptIndexException e) {
+            throw new CorruptReplicaException(e.getMessage(), e);
         }
-    }
-
-    /** Leaves the closing of this shard to the caller. */
-    synchronized Shard release(int number) {
-        assert checkpoint.sealed() && !closed;
-        released.add(shard(number));
-        return shard(number);
     }
 
     private interface Step {
@@ -247,7 +163,7 @@ final class GroupFiles implements AutoCloseable {
     public synchronized void close() {
         if (!closed) {
             closed = true;
-            shards.stream().filter(shard -> !released.contains(shard)).forEach(Shard::close);
+            shards.forEach(Shard::close);
         }
     }
 }

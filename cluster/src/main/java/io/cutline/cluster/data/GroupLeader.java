@@ -9,7 +9,6 @@ import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.NotAppended;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.CutlineException;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
@@ -19,7 +18,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,7 +33,7 @@ final class GroupLeader {
     private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
-    private final Headroom headroom;
+    private final WriteAdmission admission;
     private final InstantSource wallClock;
 
     private final Scheduler scheduler;
@@ -52,55 +50,42 @@ final class GroupLeader {
             LeaderLog raft,
             GroupMachine machine,
             Timeline timeline,
-            Headroom headroom,
+            WriteAdmission admission,
             Scheduler scheduler,
             InstantSource wallClock) {
         this.raft = raft;
         this.machine = machine;
         this.timeline = timeline;
-        this.headroom = headroom;
+        this.admission = admission;
         this.scheduler = scheduler;
         this.wallClock = wallClock;
         entries = entriesOf(submittedTerm);
     }
 
     private Batcher<Operation.Apply, Reply> entriesOf(long term) {
-        return new Batcher<>(
-                scheduler,
-                MOST_WAIT_FOR_ENTRY,
-                () -> timeline.timings().entrySpacing(),
-                applies -> append(term, applies));
+        return new Batcher<>(scheduler, MOST_WAIT_FOR_ENTRY, applies -> append(term, applies));
     }
 
     boolean isShortOfSpace() {
-        return headroom.isShortOfSpace();
+        return admission.isShortOfSpace();
     }
 
     GroupCalls.Leading leading() {
         RaftReplica.Status status = raft.status();
-        return status.role() == RaftReplica.Role.LEADER && !isSealed()
+        return status.role() == RaftReplica.Role.LEADER
                 ? new GroupCalls.Leading.Yes(status.term(), status.appliedIndex())
                 : new GroupCalls.Leading.No();
-    }
-
-    /** A sealed group answers nothing. Its callers wait for the metadata to name its children. */
-    private boolean isSealed() {
-        return machine.seal().isPresent();
-    }
-
-    CompletableFuture<?> appendSeal(long term) {
-        return raft.submit(term, Codec.of(WriteEntry.class).encode(WriteEntry.SEAL));
     }
 
     /** A write never blocks. A read may go to disk before it returns, and throws UncheckedIOException if that fails. */
     CompletableFuture<Reply> answer(Request request) {
         RaftReplica.Status status = raft.status();
-        if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term() || isSealed()) {
+        if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
             return CompletableFuture.completedFuture(new Reply.NotLeader());
         }
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply);
-            case Operation.Get get -> read(request.term(), get);
+            case Operation.Get(int shard, String id) -> reveal(request.term(), new Result.Found(get(shard, id)));
             case Operation.Count _ ->
                 reveal(
                         request.term(),
@@ -108,25 +93,6 @@ final class GroupLeader {
                                 .mapToLong(Shard::count)
                                 .sum()));
         };
-    }
-
-    private CompletableFuture<Reply> read(long term, Operation.Get get) {
-        Lookup lookup = get(get.shard(), get.id());
-        int bytes = lookup instanceof Lookup.Found found ? found.source().length : 0;
-        if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
-            return reveal(term, new Result.TooWide(bytes));
-        }
-        if (bytes <= Documents.NARROW_BYTES) {
-            return reveal(term, new Result.Found(lookup));
-        }
-        if (!headroom.admitRead(bytes)) {
-            return CompletableFuture.completedFuture(new Reply.Refused(
-                    ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way"));
-        }
-        // The caller gets a dependent future, so that the memory is given back even if it gives up.
-        return reveal(term, new Result.Found(lookup))
-                .whenComplete((_, _) -> headroom.release(bytes))
-                .copy();
     }
 
     private Lookup get(int shard, String id) {
@@ -139,10 +105,6 @@ final class GroupLeader {
 
     /** The quorum is asked after the read, so the read saw nothing of a later leader's and missed nothing either. */
     private CompletableFuture<Reply> reveal(long term, Result read) {
-        if (isSealed()) {
-            // The read may have seen a child's write, which only the child's timeline may reveal.
-            return CompletableFuture.completedFuture(new Reply.NotLeader());
-        }
         return timeline.reveal(machine.noteAfterRead())
                 .thenCombine(
                         raft.confirmLeadership(term),
@@ -157,7 +119,6 @@ final class GroupLeader {
         }
         if (request.term() > submittedTerm) {
             submittedTerm = request.term();
-            timeline.leads(submittedTerm);
             submitted.clear();
             entries = entriesOf(submittedTerm);
         }
@@ -180,7 +141,7 @@ final class GroupLeader {
 
     private CompletableFuture<Reply> submit(Operation.Apply apply) {
         int bytes = apply.bytes();
-        Optional<Reply.Refused> refusal = headroom.reserve(bytes);
+        Optional<Reply.Refused> refusal = admission.admit(bytes);
         if (refusal.isPresent()) {
             return CompletableFuture.completedFuture(refusal.get());
         }
@@ -189,7 +150,7 @@ final class GroupLeader {
         submitted.put(id, reply);
         // The caller gets a dependent future, so that giving up on it leaves the request among the submitted.
         return reply.whenComplete((_, failure) -> {
-                    headroom.release(bytes);
+                    admission.release(bytes);
                     // Either the recent outcomes answer for it now, or it may be submitted again.
                     if (failure == null || CutlineException.of(failure) instanceof NotAppended) {
                         submitted.remove(id, reply);
@@ -207,15 +168,11 @@ final class GroupLeader {
                 .map(apply -> new WriteEntry.Part(apply.id(), apply.shards()))
                 .toList();
         byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(wallClock.millis(), mapping, parts));
-        return raft.submit(term, entry).thenCompose(applied -> acknowledge((List<?>) applied, parts.size()));
+        return raft.submit(term, entry).thenCompose(applied -> acknowledge((List<?>) applied));
     }
 
     /** The parts of an entry share a note, and so a hold. */
-    private CompletableFuture<List<Reply>> acknowledge(List<?> applied, int parts) {
-        if (applied.isEmpty()) {
-            // The entry came after the seal.
-            return CompletableFuture.completedFuture(Collections.nCopies(parts, new Reply.NotLeader()));
-        }
+    private CompletableFuture<List<Reply>> acknowledge(List<?> applied) {
         List<Outcome> outcomes = applied.stream().map(Outcome.class::cast).toList();
         return timeline.reveal(outcomes.getFirst().note())
                 .thenApply(_ -> outcomes.stream().map(GroupLeader::done).toList());

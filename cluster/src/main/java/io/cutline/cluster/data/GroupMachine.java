@@ -19,9 +19,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOUtils;
 
 /** Applies a group's log to its shards. A write gets its sequence number here, alike on every replica. */
@@ -37,22 +35,19 @@ final class GroupMachine implements Machine, AutoCloseable {
     private final GroupInfo group;
     private final GroupFiles.Opener opener;
     private final Timeline timeline;
-    private final RecentOutcomes recent;
-    private final CompletableFuture<Position> seal = new CompletableFuture<>();
+    private final RecentOutcomes recent = new RecentOutcomes();
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
-    private volatile boolean firstOnItsNode;
 
     GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline) throws IOException {
         this.folder = folder;
-        this.current = shardsIn(folder);
+        this.current = folder.resolve("shards");
         this.replaced = folder.resolve("shards-replaced");
         this.scratch = folder.resolve("scratch");
         this.group = group;
         this.opener = opener;
         this.timeline = timeline;
-        recent = new RecentOutcomes(group);
         if (Files.exists(replaced) && !Files.exists(current)) {
             // A crash cut an install short between its two moves.
             Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
@@ -62,60 +57,18 @@ final class GroupMachine implements Machine, AutoCloseable {
         load();
     }
 
-    static Path shardsIn(Path folder) {
-        return folder.resolve("shards");
-    }
-
-    /**
-     * For a child that has its shards straight from its parent, before its log is opened. That parent was opened on the word of
-     * metadata that was confirmed after this process began, and that did not yet list the child. So no earlier process opened it.
-     */
-    synchronized void succeed(GroupMachine parent) {
-        assert parent.seal().equals(Optional.of(applied));
-        timeline.succeed(parent.timeline);
-        recent.inherit(parent.recent, timeline.newest());
-        firstOnItsNode = true;
-    }
-
-    @Override
-    public boolean isFirstOnItsNode() {
-        return firstOnItsNode;
-    }
-
     private synchronized void load() throws IOException {
         files = new GroupFiles(current, group, opener);
         applied = files.checkpoint().position();
         mapping = files.checkpoint().mapping();
         recent.restartAt(applied.index());
         timeline.committed(files.seqNos());
-        files.checkpoint().seal().ifPresent(this::sealAt);
     }
 
-    private void sealAt(Position position) {
-        applied = position;
-        timeline.seal();
-        seal.complete(position);
-    }
-
-    /** The entry that ended this group for a split, if it has been applied. */
-    Optional<Position> seal() {
-        return Optional.ofNullable(seal.getNow(null));
-    }
-
-    CompletableFuture<Position> whenSealed() {
-        return seal.copy();
-    }
-
-    /** Gives an outcome for each of the entry's parts, or none at all if the group is sealed. */
+    /** Gives an outcome for each of the entry's parts. */
     @Override
     public synchronized List<Outcome> apply(Position position, byte[] bytes) throws IOException {
         WriteEntry entry = Codec.of(WriteEntry.class).decode(bytes);
-        if (entry.seal() && !seal.isDone()) {
-            sealAt(position);
-        }
-        if (seal.isDone()) {
-            return List.of();
-        }
         entry.mapping().filter(sent -> sent.isNewerThan(mapping)).ifPresent(newer -> mapping = newer);
         Map<Integer, Iterator<WriteResult>> byShard = applyToShards(position, entry);
         applied = position;
@@ -128,7 +81,7 @@ final class GroupMachine implements Machine, AutoCloseable {
                 own.writes().forEach(_ -> results.add(ofShard.next()));
             }
             outcomes.add(new Outcome(position, note, results));
-            recent.add(part, outcomes.getLast());
+            recent.add(part.id(), outcomes.getLast());
         }
         assert byShard.values().stream().noneMatch(Iterator::hasNext);
         return outcomes;
@@ -164,10 +117,6 @@ final class GroupMachine implements Machine, AutoCloseable {
         return group;
     }
 
-    Timeline timeline() {
-        return timeline;
-    }
-
     GroupFiles files() {
         return files;
     }
@@ -182,26 +131,14 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     /** Moves {@link #durable} up to the newest entry. Writes go on meanwhile. */
     void checkpoint(Runnable betweenShards) throws IOException {
-        checkpoint((target, reached) -> target.save(reached, betweenShards));
-    }
-
-    void checkpointAtOnce() throws IOException {
-        checkpoint(GroupFiles::saveAtOnce);
-    }
-
-    private interface Saver {
-        void save(GroupFiles target, GroupFiles.Checkpoint reached) throws IOException;
-    }
-
-    private void checkpoint(Saver saver) throws IOException {
         GroupFiles target;
         GroupFiles.Checkpoint reached;
         synchronized (this) {
             target = files;
-            reached = new GroupFiles.Checkpoint(applied, mapping, files.seqNos(), seal.isDone());
+            reached = new GroupFiles.Checkpoint(applied, mapping, files.seqNos());
         }
         if (!reached.position().equals(target.checkpoint().position())) {
-            saver.save(target, reached);
+            target.save(reached, betweenShards);
         }
     }
 
@@ -217,7 +154,6 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     @Override
     public synchronized void install(Path snapshot) throws IOException {
-        assert !seal.isDone() : "no snapshot is ahead of the seal";
         files.close();
         Files.move(current, replaced, StandardCopyOption.ATOMIC_MOVE);
         Files.move(snapshot, current, StandardCopyOption.ATOMIC_MOVE);

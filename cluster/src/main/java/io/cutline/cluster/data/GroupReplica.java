@@ -1,20 +1,18 @@
 package io.cutline.cluster.data;
 
-import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Splittable;
+import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
-public final class GroupReplica implements Splittable, Checkpoints.Target {
+public final class GroupReplica implements Replica, Checkpoints.Target {
     private final GroupMachine machine;
     private final Timeline timeline;
     private final RaftReplica raft;
@@ -67,44 +65,6 @@ public final class GroupReplica implements Splittable, Checkpoints.Target {
         } catch (IOException | RuntimeException e) {
             onFailure.accept(e);
         }
-    }
-
-    @Override
-    public CompletableFuture<Void> checkpointNow() {
-        return CompletableFuture.runAsync(
-                () -> {
-                    try {
-                        machine.checkpointAtOnce();
-                    } catch (IOException | RuntimeException e) {
-                        onFailure.accept(e);
-                        throw ErrorCode.UNAVAILABLE.error("the replica cannot checkpoint: ", e.getMessage());
-                    }
-                },
-                task -> Thread.ofPlatform().name("checkpoint-now").daemon().start(task));
-    }
-
-    @Override
-    public long writeCount() {
-        return Arrays.stream(machine.files().seqNos()).map(seqNo -> seqNo + 1).sum();
-    }
-
-    @Override
-    public CompletableFuture<?> appendSeal(long term) {
-        return leader.appendSeal(term);
-    }
-
-    @Override
-    public Optional<Machine.Position> seal() {
-        return machine.seal();
-    }
-
-    @Override
-    public Optional<Machine.Position> durableSeal() {
-        return machine.files().checkpoint().seal();
-    }
-
-    GroupMachine machine() {
-        return machine;
     }
 
     GroupCalls.Leading leading() {

@@ -3,7 +3,6 @@ package io.cutline.cluster.data;
 import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Relays;
-import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
@@ -22,20 +21,11 @@ final class LeaderCache {
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_GAP_NANOS = Duration.ofMillis(40).toNanos();
 
-    /** Any node may be polling a group that has lost its leader, so in a large cluster each does so less often. */
-    private static final long POLL_GAP_NANOS_PER_NODE = Duration.ofMillis(2).toNanos();
-
     /** A bulk may poll hundreds of groups at once, and polling them again before any has answered would only slow that. */
     private static final long UNANSWERED_GAP_NANOS = Duration.ofMillis(400).toNanos();
 
     /** Less than it takes to elect another leader. */
     private static final long QUIET_NANOS = Duration.ofMillis(500).toNanos();
-
-    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
-    private static final Duration OVERLOADED_GAP = Duration.ofMillis(200);
-
-    /** No more than this many are likely to hang at once. */
-    private static final int FEW_NODES = 6;
 
     /** A node that said that it led in this term, and had applied the log this far. */
     record Leader(String node, long term, long appliedIndex) {}
@@ -43,15 +33,14 @@ final class LeaderCache {
     private final Relays relays;
     private final Scheduler scheduler;
     private final PeerHealth health;
-    private final Catalog catalog;
     private final Map<UUID, Leader> known = new HashMap<>();
     private final Map<UUID, Long> nextPollNanos = new HashMap<>();
 
     private final Checks ofQuietLeaders = new Checks(Duration.ofMillis(20));
-    private final Checks ofAnsweringLeaders = new Checks(OVERLOADED_GAP);
+    /** When a cluster is overloaded every call is slow, and polling for all of them would keep it so. */
+    private final Checks ofAnsweringLeaders = new Checks(Duration.ofMillis(200));
 
-    LeaderCache(Relays relays, Scheduler scheduler, PeerHealth health, Catalog catalog) {
-        this.catalog = catalog;
+    LeaderCache(Relays relays, Scheduler scheduler, PeerHealth health) {
         this.health = health;
         this.relays = relays;
         this.scheduler = scheduler;
@@ -61,14 +50,7 @@ final class LeaderCache {
         return Optional.ofNullable(known.get(group));
     }
 
-    /** Notes a reply to a write or a read. Whatever else waits for that leader has no reason to look for another. */
-    void answered(UUID group, Leader leader) {
-        heard(group, leader);
-        ofQuietLeaders.waiting.remove(group);
-        ofAnsweringLeaders.waiting.remove(group);
-    }
-
-    private void heard(UUID group, Leader leader) {
+    void heard(UUID group, Leader leader) {
         known.merge(group, leader, (old, _) -> leader.term() >= old.term() ? leader : old);
     }
 
@@ -80,23 +62,21 @@ final class LeaderCache {
     void check(GroupInfo group, Leader leader) {
         Peer peer = health.peer(leader.node());
         boolean answering = peer.nanosSinceHeard() < QUIET_NANOS && !peer.isSuspect();
-        (answering ? ofAnsweringLeaders : ofQuietLeaders).add(new Check(group, leader.node()));
+        (answering ? ofAnsweringLeaders : ofQuietLeaders).add(group);
     }
-
-    private record Check(GroupInfo group, String leader) {}
 
     /** Groups that take turns to be polled. */
     private final class Checks {
         private final Duration gap;
-        private final SequencedMap<UUID, Check> waiting = new LinkedHashMap<>();
+        private final SequencedMap<UUID, GroupInfo> waiting = new LinkedHashMap<>();
         private boolean running;
 
         Checks(Duration gap) {
             this.gap = gap;
         }
 
-        void add(Check check) {
-            waiting.put(check.group().id(), check);
+        void add(GroupInfo group) {
+            waiting.put(group.id(), group);
             if (!running) {
                 next();
             }
@@ -105,25 +85,10 @@ final class LeaderCache {
         private void next() {
             running = !waiting.isEmpty();
             if (running) {
-                scheduler.schedule(areManyNodesLate() ? OVERLOADED_GAP : gap, this::next);
-                poll(waiting.pollFirstEntry().getValue().group());
+                scheduler.schedule(gap, this::next);
+                poll(waiting.pollFirstEntry().getValue());
             }
         }
-
-        /** A leader that is reached through a relay is never heard directly, so it seems quiet when it is only slow. */
-        private boolean areManyNodesLate() {
-            return waiting.values().stream()
-                    .map(Check::leader)
-                    .distinct()
-                    .skip(FEW_NODES)
-                    .findAny()
-                    .isPresent();
-        }
-    }
-
-    private long pollGapNanos() {
-        return Math.clamp(
-                POLL_GAP_NANOS_PER_NODE * catalog.state().nodes().size(), POLL_GAP_NANOS, UNANSWERED_GAP_NANOS);
     }
 
     /** Asks every replica whether it leads, unless that was done a moment ago. */
@@ -137,7 +102,7 @@ final class LeaderCache {
             relays.call(node, GroupCalls.STATUS, group.id(), POLL_TIMEOUT)
                     .thenAcceptAsync(
                             reply -> {
-                                nextPollNanos.put(group.id(), now + pollGapNanos());
+                                nextPollNanos.put(group.id(), now + POLL_GAP_NANOS);
                                 if (reply instanceof GroupCalls.Leading.Yes(long term, long appliedIndex)) {
                                     heard(group.id(), new Leader(node, term, appliedIndex));
                                 }

@@ -11,7 +11,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -22,17 +21,13 @@ import java.util.concurrent.CompletableFuture;
  * Brings one operation to its group's leader, through any failover.
  *
  * <p>Sending a write again is safe. Each attempt names one term, a leader takes an id once in its term, and a later
- * leader has applied all that earlier terms ever will, so it knows whether the write took effect. If the group splits, each child is
- * sent its part under the same id, and knows what its parent knew.
+ * leader has applied all that earlier terms ever will, so it knows whether the write took effect.
  */
 final class LeaderCall {
     private static final Duration GIVE_UP_AFTER = Duration.ofSeconds(20);
     private static final Duration MAX_RETRY_PAUSE = Duration.ofMillis(50);
     /** How often to look for a new leader while the old one, which may be paused or cut off, has not answered. */
     private static final Duration WATCH_EVERY = Duration.ofMillis(200);
-
-    /** In a cluster that needs relays a write takes longer, and there are more nodes to poll. */
-    private static final Duration WATCH_RELAYED_EVERY = Duration.ofMillis(500);
 
     /** What all calls from one node share. */
     record Context(Relays relays, Scheduler scheduler, Catalog catalog, LeaderCache leaders) {}
@@ -49,23 +44,18 @@ final class LeaderCall {
     /** Present once an attempt has gone unanswered, and so may take effect: its {@code afterIndex}. */
     private OptionalLong unansweredAfter = OptionalLong.empty();
 
-    /** Whether this is one child's part of an operation. Its other parts may take effect, so it cannot be refused. */
-    private boolean isPart;
-
-    private LeaderCall(
-            Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation, long deadlineNanos) {
+    private LeaderCall(Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
         this.context = context;
         this.index = index;
         this.group = group;
         this.operation = operation;
-        this.deadlineNanos = deadlineNanos;
+        this.deadlineNanos = context.scheduler().nanoTime() + GIVE_UP_AFTER.toNanos();
     }
 
     /** Fails with a 4xx code only if nothing was applied. */
     static CompletableFuture<GroupCalls.Result> start(
             Context context, IndexInfo index, GroupInfo group, GroupCalls.Operation operation) {
-        LeaderCall call = new LeaderCall(
-                context, index, group, operation, context.scheduler().nanoTime() + GIVE_UP_AFTER.toNanos());
+        LeaderCall call = new LeaderCall(context, index, group, operation);
         context.scheduler().execute(call::attempt);
         return call.result;
     }
@@ -75,11 +65,7 @@ final class LeaderCall {
         Optional<GroupInfo> placement = placement();
         if (placement.isEmpty()) {
             ClusterState state = context.catalog().state();
-            List<GroupInfo> successors =
-                    currentIndex().map(now -> now.successorsOf(group)).orElse(List.of());
-            if (successors.stream().anyMatch(successor -> successor.origin().isPresent())) {
-                divideAmong(successors);
-            } else if (hasHadNoEffect()
+            if (unansweredAfter.isEmpty()
                     && state.index(index.name()).isEmpty()
                     && !state.deletions().containsKey(index.name())) {
                 result.completeExceptionally(ErrorCode.INDEX_NOT_FOUND.error("no such index [", index.name(), "]"));
@@ -96,37 +82,6 @@ final class LeaderCall {
         } else {
             retry(lastProblem);
         }
-    }
-
-    private boolean hasHadNoEffect() {
-        return unansweredAfter.isEmpty() && !isPart;
-    }
-
-    private void divideAmong(List<GroupInfo> children) {
-        List<CompletableFuture<GroupCalls.Result>> parts = new ArrayList<>();
-        for (GroupInfo child : children) {
-            operation.partFor(child).ifPresent(part -> {
-                LeaderCall call = new LeaderCall(context, index, child, part, deadlineNanos);
-                call.isPart = true;
-                // The parent's log goes on past its seal, at indices that are also the child's.
-                unansweredAfter.ifPresent(after -> call.unansweredAfter = OptionalLong.of(
-                        Math.min(after, child.origin().orElseThrow().sealIndex())));
-                parts.add(call.result);
-                call.attempt();
-            });
-        }
-        CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> parts.stream()
-                        .map(CompletableFuture::join)
-                        .reduce(GroupCalls.Result::followedBy)
-                        .orElseThrow())
-                .whenComplete((whole, failure) -> {
-                    if (failure == null) {
-                        result.complete(whole);
-                    } else {
-                        result.completeExceptionally(failure);
-                    }
-                });
     }
 
     private void send(Leader leader) {
@@ -148,26 +103,24 @@ final class LeaderCall {
     }
 
     private void watch(Leader leader, CompletableFuture<Reply> call) {
-        Scheduler.Timer timer = context.scheduler()
-                .schedule(context.relays().areInUse() ? WATCH_RELAYED_EVERY : WATCH_EVERY, () -> {
-                    if (context.leaders()
-                                    .of(group.id())
-                                    .filter(newest -> newest.term() > leader.term())
-                                    .isPresent()
-                            || hasSplit()) {
-                        call.cancel(false);
-                    } else {
-                        placement().ifPresent(placed -> context.leaders().check(placed, leader));
-                        watch(leader, call);
-                    }
-                });
+        Scheduler.Timer timer = context.scheduler().schedule(WATCH_EVERY, () -> {
+            if (context.leaders()
+                    .of(group.id())
+                    .filter(newest -> newest.term() > leader.term())
+                    .isPresent()) {
+                call.cancel(false);
+            } else {
+                placement().ifPresent(placed -> context.leaders().check(placed, leader));
+                watch(leader, call);
+            }
+        });
         call.whenComplete((_, _) -> timer.cancel());
     }
 
     private void onReply(Leader leader, Reply reply) {
         switch (reply) {
             case Reply.Done(GroupCalls.Result value, long appliedIndex) -> {
-                context.leaders().answered(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
+                context.leaders().heard(group.id(), new Leader(leader.node(), leader.term(), appliedIndex));
                 result.complete(value);
             }
             case Reply.NotLeader _ -> {
@@ -179,7 +132,7 @@ final class LeaderCall {
             case Reply.Forgotten _ ->
                 giveUp("its leader changed, and the new one cannot tell whether the write was applied");
             case Reply.Refused(ErrorCode code, String reason)
-            when hasHadNoEffect() -> result.completeExceptionally(code.error(reason));
+            when unansweredAfter.isEmpty() -> result.completeExceptionally(code.error(reason));
             // An earlier attempt may yet arrive, so the client must not hear "not applied".
             case Reply.Refused refused -> retry(refused.reason());
         }
@@ -206,20 +159,12 @@ final class LeaderCall {
 
     /** The group as the newest metadata has it, since its replicas may move during the call. */
     private Optional<GroupInfo> placement() {
-        return currentIndex()
-                .map(now -> now.groupOf(group.firstShard()))
-                .filter(now -> now.id().equals(group.id()));
-    }
-
-    private boolean hasSplit() {
-        return placement().isEmpty() && currentIndex().isPresent();
-    }
-
-    private Optional<IndexInfo> currentIndex() {
         return context.catalog()
                 .state()
                 .index(index.name())
-                .filter(now -> now.uuid().equals(index.uuid()) && now.epoch() == index.epoch());
+                .filter(now -> now.uuid().equals(index.uuid()) && now.epoch() == index.epoch())
+                .map(now -> now.groupOf(group.firstShard()))
+                .filter(now -> now.id().equals(group.id()));
     }
 
     private Duration timeLeft() {

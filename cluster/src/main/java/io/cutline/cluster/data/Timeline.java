@@ -2,14 +2,12 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * When one replica of a group committed each sequence number, and when it first gave that write away, by its own clock.
@@ -19,6 +17,7 @@ import java.util.function.Supplier;
  * hold's length, since {@link #committedAt} refuses where it was too short.
  */
 public final class Timeline {
+    private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
 
     /**
      * The most that a wide bracket can cost a write, unless the group's own round trips are long too. It covers any delay
@@ -56,25 +55,13 @@ public final class Timeline {
 
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
-    private final Supplier<Timings> timings;
-    private long holdNanos;
+    private long holdNanos = MIN_HOLD_NANOS;
     private long quorumRoundTripNanos;
     private long ledTerm = -1;
-    private long vouchesAfterNanos;
-    private long sealedNanos = NEVER;
+    private long ledSinceNanos;
 
     public Timeline(Scheduler scheduler) {
-        this(scheduler, () -> Timings.DEFAULT);
-    }
-
-    public Timeline(Scheduler scheduler, Supplier<Timings> timings) {
         this.scheduler = scheduler;
-        this.timings = timings;
-        holdNanos = timings().leastHold().toNanos();
-    }
-
-    Timings timings() {
-        return timings.get();
     }
 
     /** Notes each shard's newest number, before anything may reveal it. */
@@ -91,27 +78,6 @@ public final class Timeline {
         }
         notes.getFirst().previous = null;
         return notes.getLast();
-    }
-
-    /** For a child that has just been opened. It has the numbers that its parent ended with, which were committed when those were. */
-    synchronized void succeed(Timeline parent) {
-        notes.addLast(new Note(notes.removeLast().seqNos, parent.newest().committedNanos, null));
-    }
-
-    /**
-     * This replica is a ready leader in {@code term}, so it has noted every entry that an earlier leader can have revealed. It
-     * vouches for instants after the newest of them, also for those from before its election.
-     */
-    synchronized void leads(long term) {
-        if (term != ledTerm) {
-            ledTerm = term;
-            vouchesAfterNanos = newest().committedNanos;
-        }
-    }
-
-    /** From now on the group's children may take writes that this replica never hears of, so to lead it proves nothing of later instants. */
-    public synchronized void seal() {
-        sealedNanos = Math.min(sealedNanos, scheduler.nanoTime());
     }
 
     public synchronized Note newest() {
@@ -159,13 +125,6 @@ public final class Timeline {
                 : confirmed.thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
     }
 
-    /** The newest numbers, if they had been committed by {@code early} and {@code late} is past. */
-    synchronized Optional<long[]> unchangedSince(long early, long late) {
-        return newest().committedNanos < early && late < scheduler.nanoTime()
-                ? Optional.of(newest().seqNos)
-                : Optional.empty();
-    }
-
     private CompletableFuture<Boolean> timed(LeaderLog raft, long term) {
         long askedNanos = scheduler.nanoTime();
         return raft.confirmLeadership(term).whenComplete((_, _) -> tookForQuorum(scheduler.nanoTime() - askedNanos));
@@ -178,29 +137,26 @@ public final class Timeline {
 
     private void setHold(long nanos) {
         long cap = Math.min(HOLD_CAP_NANOS + ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, MAX_HOLD_NANOS);
-        holdNanos = Math.clamp(nanos, timings().leastHold().toNanos(), cap);
+        holdNanos = Math.clamp(nanos, MIN_HOLD_NANOS, cap);
     }
 
     private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
-        leads(term);
-        if (early <= vouchesAfterNanos || late >= scheduler.nanoTime() || late >= sealedNanos) {
+        long now = scheduler.nanoTime();
+        if (term != ledTerm) {
+            ledTerm = term;
+            ledSinceNanos = now;
+        }
+        if (early <= ledSinceNanos || late >= now) {
             return Optional.empty();
         }
-        // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time. It grows even if
-        // no write
-        // fell in a bracket that was too wide: were each of hundreds of groups to wait for a refusal of its own, no cut
-        // would be
-        // complete for many seconds.
-        setHold(Math.clamp(
-                2 * (late - early),
-                holdNanos * 3 / 4,
-                late - early >= holdNanos ? timings().holdStep() * holdNanos : holdNanos));
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
+                setHold(Math.clamp(2 * (late - early), holdNanos * 3 / 4, holdNanos));
                 return Optional.of(new Vouched(note.seqNos, newest().seqNos));
             }
             if (note.revealedNanos <= late) {
-
+                // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.
+                setHold(Math.clamp(2 * (late - early), holdNanos, 2 * holdNanos));
                 return Optional.empty();
             }
         }

@@ -1,7 +1,6 @@
 package io.cutline.cluster.data;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.Added;
 import io.cutline.shard.Write;
 import java.util.List;
 import java.util.Optional;
@@ -12,19 +11,8 @@ import java.util.UUID;
  *
  * @param mapping present where a sender knew fields that the group did not. In the log, so that every replica parses each
  *     document by the same mapping
- * @param seal whether the group ends here, to be split. Such an entry has no parts
  */
-record WriteEntry(
-        long timeMillis,
-        Optional<Mapping> mapping,
-        List<Part> parts,
-        @Added(tag = 0) boolean seal) {
-    static final WriteEntry SEAL = new WriteEntry(0, Optional.empty(), List.of(), true);
-
-    WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
-        this(timeMillis, mapping, parts, false);
-    }
-
+record WriteEntry(long timeMillis, Optional<Mapping> mapping, List<Part> parts) {
     /** @param id the same in every attempt to send these writes, whichever others share an entry with them */
     record Part(UUID id, List<ShardWrites> shards) {}
 

@@ -4,9 +4,7 @@ import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
@@ -56,7 +54,6 @@ public final class Discovery implements AutoCloseable {
     private static final int MAX_STRIDE = 5;
 
     private static final int MANY = 40;
-    private static final int GREETINGS_PER_ROUND = 20;
 
     private final NodeInfo self;
     private final List<String> seeds;
@@ -103,7 +100,7 @@ public final class Discovery implements AutoCloseable {
         thread.repeat(PAUSE, () -> {
             boolean following =
                     leader.get().filter(node -> !node.equals(self.name())).isPresent();
-            if (!refused.isDone() && (following || isItsTurn())) {
+            if (!refused.isDone() && (following || roundsAdrift % stride() == stride() - 1)) {
                 if (!following && mayBeOneOfMany()) {
                     greetOne();
                 } else {
@@ -142,20 +139,11 @@ public final class Discovery implements AutoCloseable {
                 });
     }
 
-    private boolean isItsTurn() {
-        int stride = stride();
-        int turn = stride > MAX_STRIDE ? IndexInfo.shardOf(self.name(), stride) : stride - 1;
-        return roundsAdrift % stride == turn;
-    }
-
     /** Voters greet in every round. The rest do so less often if they are many, or may be, as all of them greet the same few. */
     private int stride() {
 
         int crowd = lastState.version() > 0 ? lastState.nodes().size() / MANY : roundsAdrift / 10;
-        // Among hundreds, enough greet in each round anyway, and small voters could not bear more.
-        int amongSmall =
-                Timings.of(lastState) == Timings.SMALL_NODES ? lastState.nodes().size() / GREETINGS_PER_ROUND : 0;
-        return votes() ? 1 : Math.max(amongSmall, Math.min(1 + crowd, MAX_STRIDE));
+        return votes() ? 1 : Math.min(1 + crowd, MAX_STRIDE);
     }
 
     private boolean votes() {

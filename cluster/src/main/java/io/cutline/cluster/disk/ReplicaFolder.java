@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 
 /** The files of one replica of a group, and marks beside them. A mark is an empty file, which needs no room and cannot rot. */
@@ -17,9 +16,6 @@ public final class ReplicaFolder {
         public static final Mark ALONE = new Mark("alone");
         /** The replica was about to remove the group's other voters, so its log may already say that it is alone. */
         public static final Mark GOING_ALONE = new Mark("going-alone");
-
-        /** The replica is taking its shards from its parent, and has never been opened. */
-        public static final Mark INHERITING = new Mark("inheriting");
 
         /** The replica was begun after the group's rescue of this number. */
         public static Mark begunAfter(int rescue) {
@@ -43,21 +39,6 @@ public final class ReplicaFolder {
 
     public boolean exists() {
         return Files.exists(path);
-    }
-
-    /** Whether it is missing, or holds nothing at all. */
-    public boolean isEmpty() throws IOException {
-        if (!exists()) {
-            return true;
-        }
-        try (Stream<Path> names = Files.list(path)) {
-            return names.findAny().isEmpty();
-        }
-    }
-
-    /** Leaves any files that were set aside. */
-    public void clear() throws IOException {
-        discard(path);
     }
 
     public void create() throws IOException {

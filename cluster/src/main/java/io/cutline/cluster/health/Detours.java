@@ -2,6 +2,7 @@ package io.cutline.cluster.health;
 
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Detours implements Transport {
     private static final Logger LOG = LoggerFactory.getLogger(Detours.class);
+    private static final Duration REVIEW_EVERY = Duration.ofMillis(100);
 
     /** Bounds the peers that one laggard adds to this node's. In a small cluster all are its peers already. */
     private static final int MAX_CANDIDATES = 4;
@@ -64,7 +66,7 @@ public final class Detours implements Transport {
                             : direct.call(
                                     envelope.to(), forward, envelope, Duration.ofMillis(envelope.timeoutMillis())));
         }
-        scheduler.repeat(() -> health.timings().lookEvery(), this::review);
+        scheduler.repeat(REVIEW_EVERY, this::review);
     }
 
     @Override
@@ -175,8 +177,10 @@ public final class Detours implements Transport {
      */
     private List<String> candidates(String node) {
         ClusterState now = state.get();
-        Stream<String> fellows =
-                now.groups().filter(group -> group.isOn(node)).flatMap(group -> group.hosts().stream());
+        Stream<String> fellows = now.groups()
+                .map(GroupInfo::hosts)
+                .filter(hosts -> hosts.contains(node))
+                .flatMap(List::stream);
         boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
         Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
         Predicate<String> mayHelp =

@@ -1,12 +1,10 @@
 package io.cutline.cluster.health;
 
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 
 /**
  * What this node knows of one other. Thread-safe.
@@ -26,35 +24,28 @@ public final class Peer {
     /** It also has writes to catch up on, code to compile and caches to fill. No query should wait for it for this long. */
     public static final Duration PROBATION = Duration.ofSeconds(30);
 
-    /** A node of one core that has restarted needs about this long to compile its code, if scans leave it the time. */
-    private static final long SLOW_START_NANOS = Duration.ofMinutes(2).toNanos();
-
     /** On the lane of the requests that it is sent for, so that it needs no connection of its own and shares their fate. */
     static final Rpc<Rpc.Empty, Rpc.Empty> PROBE =
             Rpc.of("peer.echo", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
-
+    private static final long LEAST_GAP_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SUSPECT_GAP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MOST_GAP_NANOS = Duration.ofMillis(500).toNanos();
     private static final long PROMPT_NANOS = Duration.ofMillis(40).toNanos();
     private static final int PROBES_TO_RECOVER = 3;
 
     private static final double NANOS_PER_OPEN_REQUEST = 1e6;
-    private static final double SHORT_WAIT_NANOS = 1e7;
     private static final long OVERLOADED_NANOS = Duration.ofMillis(20).toNanos();
     /** Keeps light work away from a node that has refused some, for a second or two. */
     private static final long REFUSAL_NANOS = Duration.ofMillis(100).toNanos();
 
     /** A moving mean of lost time. A bad record fades, or a node that is avoided could never clear it. */
     private static final class Delay {
-        private final Supplier<Duration> fade;
+        private static final double FADE_NANOS = 1e9;
+
         private double nanos;
         private long atNanos;
-
-        Delay(Supplier<Duration> fade) {
-            this.fade = fade;
-        }
 
         void record(long sampleNanos, long nowNanos) {
             nanos = 0.75 * nanos(nowNanos) + 0.25 * sampleNanos;
@@ -62,18 +53,13 @@ public final class Peer {
         }
 
         double nanos(long nowNanos) {
-            return nanos == 0
-                    ? 0
-                    : nanos
-                            * Math.exp(
-                                    (atNanos - nowNanos) / (double) fade.get().toNanos());
+            return nanos == 0 ? 0 : nanos * Math.exp((atNanos - nowNanos) / FADE_NANOS);
         }
     }
 
     private final String node;
     private final Transport transport;
     private final Scheduler clock;
-    private final Supplier<Timings> timings;
 
     private boolean everHeard;
     private long heardNanos;
@@ -88,18 +74,14 @@ public final class Peer {
     private boolean lagging;
     private long wellSinceNanos;
     private long straggledNanos;
-    private OptionalLong listedUpNanos = OptionalLong.empty();
-    private double slowStartTurns;
 
     private int openRequests;
     /** All of a request's time but its useful work. */
-    private final Delay delay = new Delay(Timings.DEFAULT::queueFade);
+    private final Delay delay = new Delay();
     /** The part of that which it spent waiting for a core. */
-    private final Delay queue;
+    private final Delay queue = new Delay();
 
-    Peer(String node, Transport transport, Scheduler clock, Supplier<Timings> timings) {
-        this.timings = timings;
-        queue = new Delay(() -> timings.get().queueFade());
+    Peer(String node, Transport transport, Scheduler clock) {
         this.node = node;
         this.transport = transport;
         this.clock = clock;
@@ -118,17 +100,6 @@ public final class Peer {
     /** It changes with each new trouble. */
     public synchronized long wellSinceNanos() {
         return wellSinceNanos;
-    }
-
-    /**
-     * A slow start, as load balancers have it: whether one more scan should pass over this node, because it was down not long ago. The
-     * share that need not rises with the square of the time. Each call counts as a scan.
-     */
-    public synchronized boolean sitsOut(long nowNanos) {
-        double progress =
-                listedUpNanos.isEmpty() ? 1 : (double) (nowNanos - listedUpNanos.getAsLong()) / SLOW_START_NANOS;
-        slowStartTurns = slowStartTurns % 1 + Math.min(1, progress * progress);
-        return slowStartTurns < 1;
     }
 
     /** Asking sends the probes that may clear it. */
@@ -151,14 +122,9 @@ public final class Peer {
         return askedNanos.isEmpty() ? 0 : clock.nanoTime() - askedNanos.getAsLong();
     }
 
-    /**
-     * About how long one more request would wait. A long wait is soon forgotten, or after an overload all callers would crowd the
-     * one replica that they had heard well of. A short one may last longer, since it tells a slow machine from a quick one.
-     */
+    /** About how long one more request would wait. */
     public synchronized double waitNanos(long nowNanos) {
-        return Math.max(delay.nanos(nowNanos), Math.min(queue.nanos(nowNanos), SHORT_WAIT_NANOS))
-                + (nowNanos - askedNanos.orElse(nowNanos))
-                + openRequests * NANOS_PER_OPEN_REQUEST;
+        return delay.nanos(nowNanos) + (nowNanos - askedNanos.orElse(nowNanos)) + openRequests * NANOS_PER_OPEN_REQUEST;
     }
 
     public synchronized void requestOpened() {
@@ -168,11 +134,6 @@ public final class Peer {
     public synchronized void requestClosed() {
         assert openRequests > 0;
         openRequests--;
-    }
-
-    /** How long requests have lately waited for its cores. One that is down or has failed to answer will take none at all. */
-    public synchronized long queueNanosUnlessGone() {
-        return listedDown || probesOwed > 0 ? Long.MAX_VALUE : (long) queue.nanos(clock.nanoTime());
     }
 
     /** Whether requests have lately been waiting long for its cores. */
@@ -246,7 +207,6 @@ public final class Peer {
     synchronized void setListedDown(boolean down) {
         if (down != listedDown) {
             listedDown = down;
-            listedUpNanos = down ? OptionalLong.empty() : OptionalLong.of(clock.nanoTime());
             unwell();
         }
     }
@@ -261,13 +221,6 @@ public final class Peer {
 
     synchronized boolean isLate() {
         return probesOwed > 0 || (probing && clock.nanoTime() - probedNanos > promptNanos());
-    }
-
-    /** Whether a request of this age says anything about it. Behind a long queue it does not, and a probe would only join that. */
-    public boolean isWorthProbingAfter(long ageNanos) {
-        long atOnceNanos =
-                timings.get() == Timings.DEFAULT ? Timings.DEFAULT.doubtAfter().toNanos() : 0;
-        return ageNanos >= gapNanos() - atOnceNanos;
     }
 
     /** For anyone who is waiting for it, as often as they like. */
@@ -294,7 +247,7 @@ public final class Peer {
         }
         // Outside the lock, which the network's threads take.
         transport
-                .call(node, PROBE, Rpc.Empty.INSTANCE, Duration.ofNanos(Math.max(PROBE_TIMEOUT.toNanos(), gapNanos())))
+                .call(node, PROBE, Rpc.Empty.INSTANCE, PROBE_TIMEOUT)
                 .whenComplete((_, failure) -> probed(failure == null));
     }
 
@@ -308,10 +261,6 @@ public final class Peer {
         probing = false;
         if (answered) {
             replied(probedNanos);
-            if (timings.get() == Timings.SMALL_NODES) {
-                // On a small node a probe waits with the requests, and a node that is avoided gets nothing else.
-                queue.record(Math.min(heardNanos - probedNanos, MOST_GAP_NANOS), heardNanos);
-            }
             boolean prompt = heardNanos - probedNanos <= promptNanos();
             probesOwed = prompt ? Math.max(0, probesOwed - 1) : PROBES_TO_RECOVER;
         } else {
@@ -320,11 +269,8 @@ public final class Peer {
     }
 
     /** To notice a failure much sooner than requests are served anyway would gain little. */
-    private synchronized long gapNanos() {
-        return Math.clamp(
-                4 * (long) queue.nanos(clock.nanoTime()),
-                timings.get().doubtAfter().toNanos(),
-                timings.get().longestDoubt().toNanos());
+    private long gapNanos() {
+        return Math.clamp(4 * (long) queue.nanos(clock.nanoTime()), LEAST_GAP_NANOS, MOST_GAP_NANOS);
     }
 
     private long promptNanos() {

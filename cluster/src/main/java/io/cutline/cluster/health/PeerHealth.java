@@ -3,7 +3,6 @@ package io.cutline.cluster.health;
 import io.cutline.cluster.health.RoundTrips.Spread;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -13,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,9 +34,6 @@ public final class PeerHealth {
     private static final int ROUTINE_PINGS_PER_TICK = 5;
 
     private static final int URGENT_PINGS_PER_TICK = 10;
-
-    /** Among small nodes there is one routine ping a tick, and this many urgent ones. */
-    private static final int SMALL_NODE_URGENT_PINGS_PER_TICK = 3;
 
     private static final long WATCH_NANOS = Duration.ofSeconds(10).toNanos();
     private static final long OPINION_NANOS = Duration.ofSeconds(2).toNanos();
@@ -72,11 +67,6 @@ public final class PeerHealth {
         Pong lastPong = Pong.NONE;
         boolean sharesAGroup;
         long watchedNanos;
-
-        /** When another node began to ask for an opinion of this peer, and when it last did. */
-        long firstAskedAboutNanos;
-
-        OptionalLong askedAboutNanos = OptionalLong.empty();
         long pingedInTick;
 
         Pinged(String name) {
@@ -91,9 +81,7 @@ public final class PeerHealth {
     private ClusterState listed = ClusterState.EMPTY;
     private long lostNanos;
     private Map<String, Spread> backlogs = Map.of();
-    private long usualPeakNanos;
     private long ticks;
-    private volatile Timings timings = Timings.DEFAULT;
 
     public PeerHealth(Transport transport, Scheduler scheduler) {
         this.transport = new ObservedTransport(
@@ -113,9 +101,7 @@ public final class PeerHealth {
 
     public Peer peer(String node) {
         Peer known = peers.get(node);
-        return known != null
-                ? known
-                : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler, this::timings));
+        return known != null ? known : peers.computeIfAbsent(node, _ -> new Peer(node, transport, scheduler));
     }
 
     /** Takes each state of the metadata in turn, for the nodes that it lists as down. */
@@ -129,12 +115,6 @@ public final class PeerHealth {
             }
         }
         listed = state;
-        timings = Timings.of(state);
-    }
-
-    /** As of the last state that it has seen. */
-    public Timings timings() {
-        return timings;
     }
 
     /** Whether no node has gone down lately. A failure uses most of the time that cuts may stop for, so hand-overs wait. */
@@ -165,19 +145,14 @@ public final class PeerHealth {
 
     /**
      * The other followers that also find their leader lagging, if with this node they are a majority of the voters.
-     * Otherwise none. Of each pair one must be sure and the other only in doubt, since a connection that loses packets
-     * can be lucky for seconds. Ask several times a second, as opinions come with later pings.
+     * Otherwise none. Ask several times a second, as opinions come with later pings.
      */
     public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
-        return majority(leader, voters, fellow -> {
-            Spread yardstick = spread(fellow);
-            Spread mine = spread(leader);
-            if (!mine.isDoubtfulBeside(yardstick)) {
-                return false;
-            }
-            Spread theirs = opinion(fellow, leader);
-            return theirs.isDoubtfulBeside(yardstick) && (mine.lagsBehind(yardstick) || theirs.lagsBehind(yardstick));
-        });
+        return majority(
+                leader,
+                voters,
+                fellow -> spread(leader).lagsBehind(spread(fellow))
+                        && opinion(fellow, leader).lagsBehind(spread(fellow)));
     }
 
     /** As {@link #alliesAgainst}, but judged by how long the leader's appends queue on their way to the followers. */
@@ -202,16 +177,6 @@ public final class PeerHealth {
      */
     public void blame(String leader) {
         peer(leader).unwellFor(Peer.PROBATION.minus(Peer.SETTLING));
-    }
-
-    /** What this node has against a peer, for the log. */
-    public synchronized String evidenceOn(String node) {
-        return pinged(node)
-                .map(peer -> "pings took %s ms, and its appends queue toward %s"
-                        .formatted(
-                                peer.trips.millis(scheduler.nanoTime()),
-                                peer.lastPong.backlogs().keySet()))
-                .orElse("it is not pinged");
     }
 
     /** Whether a leader may hand over to this voter, without the others taking the lead from it again. */
@@ -276,14 +241,12 @@ public final class PeerHealth {
     }
 
     private Spread spread(String node) {
-        return pinged(node)
-                .map(peer -> peer.trips.spread(scheduler.nanoTime(), usualPeakNanos))
-                .orElse(Spread.UNKNOWN);
+        return pinged(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
     }
 
     private Spread writeSpread(String node) {
         return pinged(node)
-                .map(peer -> peer.writeTrips.steadySpread(scheduler.nanoTime()))
+                .map(peer -> peer.writeTrips.spread(scheduler.nanoTime()))
                 .orElse(Spread.UNKNOWN);
     }
 
@@ -300,24 +263,9 @@ public final class PeerHealth {
         Map<String, Spread> opinions = new TreeMap<>();
         for (String node : ping.about()) {
             watch(node);
-            opinions.put(node, timings == Timings.DEFAULT ? spread(node) : freshSpread(node));
+            opinions.put(node, spread(node));
         }
         return new Pong(opinions, backlogs);
-    }
-
-    /** Among small nodes the last pings of a peer that was prompt may be a minute old. So there is no opinion until it has had some more. */
-    private Spread freshSpread(String node) {
-        long now = scheduler.nanoTime();
-        return pinged(node)
-                .filter(peer -> {
-                    if (!isAskedAbout(peer, now)) {
-                        peer.firstAskedAboutNanos = now;
-                    }
-                    peer.askedAboutNanos = OptionalLong.of(now);
-                    return peer.trips.isInDoubt(now) || now - peer.firstAskedAboutNanos >= OPINION_NANOS / 2;
-                })
-                .map(peer -> peer.trips.spread(now, usualPeakNanos))
-                .orElse(Spread.UNKNOWN);
     }
 
     private void tick() {
@@ -328,7 +276,6 @@ public final class PeerHealth {
     private synchronized List<Runnable> takeTurns() {
         long now = scheduler.nanoTime();
         ticks++;
-        usualPeakNanos = medianPeakNanos(now);
         Spread best = fastest();
         Predicate<Pinged> forgotten = peer -> now - peer.watchedNanos > WATCH_NANOS;
         watched.forEach((node, peer) ->
@@ -339,41 +286,15 @@ public final class PeerHealth {
         watched.keySet().forEach(node -> backlogs.put(node, writeSpread(node)));
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
-                || (timings == Timings.SMALL_NODES && isAskedAbout(peer, now))
                 || peer.trips.isInDoubt(now)
                 || (peer.sharesAGroup && peer.writeTrips.isInDoubt(now));
-        return turns(urgent)
+        return Stream.concat(
+                        longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
+                        longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
                 .flatMap(peer -> peer.sharesAGroup
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
                         : Stream.of(preparePing(peer, now)))
                 .toList();
-    }
-
-    /** The lower median, so that one bad peer of two does not set it. */
-    private long medianPeakNanos(long now) {
-        return watched.values().stream()
-                .mapToLong(peer -> peer.trips.peakNanos(now))
-                .sorted()
-                .skip(Math.max(0, watched.size() - 1) / 2)
-                .findFirst()
-                .orElse(0);
-    }
-
-    private Stream<Pinged> turns(Predicate<Pinged> urgent) {
-        if (timings == Timings.DEFAULT) {
-            return Stream.concat(
-                    longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
-                    longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream());
-        }
-        // Fellow voters are few and matter most, so they have every second tick to themselves.
-        boolean fellows = ticks % 2 == 0;
-        return Stream.concat(
-                longestUnpinged(urgent, SMALL_NODE_URGENT_PINGS_PER_TICK).stream(),
-                longestUnpinged(urgent.negate().and(peer -> peer.sharesAGroup == fellows), 1).stream());
-    }
-
-    private static boolean isAskedAbout(Pinged peer, long now) {
-        return peer.askedAboutNanos.isPresent() && now - peer.askedAboutNanos.getAsLong() < OPINION_NANOS;
     }
 
     private List<Pinged> longestUnpinged(Predicate<Pinged> among, int count) {

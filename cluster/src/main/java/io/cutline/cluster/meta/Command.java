@@ -1,28 +1,21 @@
 package io.cutline.cluster.meta;
 
-import io.cutline.cluster.placement.SplitPlanner;
-import io.cutline.cluster.state.AccessChange;
-import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
-import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
-import io.cutline.core.wire.WireLevel;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** A change to the metadata. Every voter applies it alike, so choices such as placement are made before it is logged. */
 public sealed interface Command {
@@ -40,9 +33,7 @@ public sealed interface Command {
                     state.indices(),
                     group,
                     state.users(),
-                    state.deletions(),
-                    state.roles(),
-                    state.level());
+                    state.deletions());
         }
     }
 
@@ -91,12 +82,7 @@ public sealed interface Command {
             if (state.index(index.name()).isPresent()) {
                 throw ErrorCode.INDEX_EXISTS.error("index [", index.name(), "] already exists");
             }
-            if (!state.named(index.name()).isEmpty()) {
-                throw ErrorCode.BAD_INDEX_NAME.error(
-                        "Invalid index name [", index.name(), "], already exists as alias");
-            }
             ClusterState next = state.withIndex(index);
-            IndexRules.checkAliases(next, index);
             IndexRules.checkName(index.name());
             IndexRules.checkFields(index.mapping());
             IndexRules.checkRoom(next, index);
@@ -116,22 +102,13 @@ public sealed interface Command {
     }
 
     @Tag(6)
-    record PutMapping(
-            String index,
-            List<Mapping.Field> fields,
-            @Added(tag = 1) Map<String, Mapping.Dynamic> dynamic,
-            @Added(tag = 2) String meta)
-            implements Command {
-        public PutMapping(String index, Mapping added) {
-            this(index, added.fields(), added.dynamic(), added.meta());
-        }
-
+    record PutMapping(String index, List<Mapping.Field> fields) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             IndexInfo old = state.requireIndex(index);
             // Merging takes quadratic time, so a request that is too large by itself is refused first.
             IndexRules.checkFields(new Mapping(fields));
-            Mapping mapping = old.mapping().with(new Mapping(fields, dynamic, meta, 0, 0));
+            Mapping mapping = old.mapping().with(fields);
             IndexRules.checkFields(mapping);
             return state.withIndex(old.withMapping(mapping));
         }
@@ -159,48 +136,30 @@ public sealed interface Command {
         }
     }
 
-    /** What {@link ChangeAccess} can do to one user, as builds without roles know it. */
+    /** Makes a user, or changes what is given of one. */
     @Tag(9)
     record PutUser(String name, Optional<String> verifier, Optional<Rights> rights) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            return new AccessChange.PutUser(name, AccessChange.Expect.ANYTHING, verifier, rights, Optional.empty())
-                    .applyTo(state);
+            Map<String, User> users = new TreeMap<>(state.users());
+            User old = users.get(name);
+            if (old == null && (verifier.isEmpty() || rights.isEmpty())) {
+                throw ErrorCode.BAD_REQUEST.error("user [", name, "] is new, and so needs a password and rights");
+            }
+            users.put(name, new User(verifier.orElseGet(() -> old.verifier()), rights.orElseGet(() -> old.rights())));
+            return state.withUsers(users);
         }
     }
 
-    /** Likewise. */
     @Tag(10)
     record DeleteUser(String name) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
-            return new AccessChange.DeleteUser(name).applyTo(state);
-        }
-    }
-
-    /** Makes all the changes or none. */
-    @Tag(value = 30, since = 1)
-    record ChangeAccess(List<AccessChange> changes) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            ClusterState next = state;
-            for (AccessChange change : changes) {
-                next = change.applyTo(next);
+            Map<String, User> users = new TreeMap<>(state.users());
+            if (users.remove(name) == null) {
+                throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");
             }
-            return next;
-        }
-
-        /** The same in a command that builds without roles know, if there is one. */
-        public Optional<Command> inOlderForm() {
-            return switch (changes.size() == 1 ? changes.getFirst() : null) {
-                case AccessChange.PutUser(var name, var expect, var verifier, var rights, var roles)
-                when expect == AccessChange.Expect.ANYTHING
-                        && roles.isEmpty()
-                        && !rights.orElse(Rights.NONE).byPattern().containsValue(Right.MONITOR) ->
-                    Optional.of(new PutUser(name, verifier, rights));
-                case AccessChange.DeleteUser(String name) -> Optional.of(new DeleteUser(name));
-                case null, default -> Optional.empty();
-            };
+            return state.withUsers(users);
         }
     }
 
@@ -242,99 +201,6 @@ public sealed interface Command {
                 IndexRules.checkRoomForAllReplicas(next);
             }
             return next;
-        }
-    }
-
-    @Tag(14)
-    record SetGroups(String index, int groups) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            IndexInfo old = state.requireIndex(index);
-            IndexInfo changed = old.withSettings(old.settings().withGroups(groups));
-            old.requireNoMerge(groups);
-            return state.withIndex(changed);
-        }
-    }
-
-    /** Records where a group is to split, unless it has changed, or other splits have come first and left no room. */
-    @Tag(15)
-    record BeginSplit(GroupInfo group, List<Integer> shards) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            return state.indexOf(group)
-                    .filter(index -> SplitPlanner.hasRoom(state, index, group, shards.size() + 1))
-                    .map(_ -> state.withChanges(List.of(new GroupChange(group, group.splittingAt(shards)))))
-                    .orElse(state);
-        }
-    }
-
-    /** Puts a sealed group's children in its place, unless it has changed. No node opens a child before this. */
-    @Tag(16)
-    record FinishSplit(GroupInfo parent, List<GroupInfo> children) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            return state.indexOf(parent)
-                    .map(index -> state.withIndex(index.withGroups(index.groups().stream()
-                            .flatMap(group -> group.equals(parent) ? children.stream() : Stream.of(group))
-                            .toList())))
-                    .orElse(state);
-        }
-    }
-
-    /** Adds the fields that a writer has found, but for those whose name another has taken first, or that there is no room for. */
-    @Tag(20)
-    record OfferFields(String index, List<Mapping.Field> fields) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            IndexInfo old = state.requireIndex(index);
-            Mapping mapping = old.mapping();
-            for (Mapping.Field field : fields) {
-                if (!field.has(FieldOption.SUB_FIELD)
-                        && mapping.dynamicAt(field.name()) == Mapping.Dynamic.TRUE
-                        && mapping.isFree(field)) {
-                    List<Mapping.Field> withSubFields = fields.stream()
-                            .filter(each -> each.path().equals(field.name()))
-                            .toList();
-                    boolean fits = mapping.fields().size() + withSubFields.size() <= Mapping.MAX_FIELDS;
-                    mapping = fits ? mapping.with(withSubFields) : mapping;
-                }
-            }
-            return state.withIndex(old.withMapping(mapping));
-        }
-    }
-
-    @Tag(21)
-    record KeepDeletes(String index, long millis) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            IndexInfo old = state.requireIndex(index);
-            return state.withIndex(old.withMapping(old.mapping().keepingDeletes(millis)));
-        }
-    }
-
-    /** Makes all the changes or none. */
-    @Tag(22)
-    record ChangeAliases(List<AliasChange> changes) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            ClusterState next = state;
-            for (AliasChange change : changes) {
-                next = next.withIndex(change.applyTo(next.requireIndex(change.index())));
-            }
-            for (String index :
-                    changes.stream().map(AliasChange::index).distinct().toList()) {
-                IndexRules.checkAliases(next, next.requireIndex(index));
-            }
-            return next;
-        }
-    }
-
-    /** Says that every node knows this {@link WireLevel}. From then on no build of a lower one can follow the metadata. */
-    @Tag(value = 31, since = 1)
-    record RaiseLevel(int level) implements Command {
-        @Override
-        public ClusterState applyTo(ClusterState state) {
-            return state.withLevel(Math.max(level, state.level()));
         }
     }
 

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -18,7 +17,8 @@ import java.util.stream.Collectors;
  * term, and assumes that every node was granted one just before. Not thread-safe.
  */
 final class Grants {
-    private static final long LAPSED_NANOS = Lease.LAPSED_AFTER.toNanos();
+    /** The holder's clock may run a twentieth slower than the leader's. */
+    private static final long LAPSED_NANOS = Lease.LENGTH.toNanos() * 21 / 20;
 
     /** @param closed the deleted indices that the node has heard of, and of which it has no replica open */
     private record Asked(long atNanos, Set<UUID> closed) {}
@@ -73,15 +73,10 @@ final class Grants {
     }
 
     private boolean noneCanAnswer(Deletion deletion, ClusterState state, long nowNanos) {
-        return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
-                || allHolders(node -> hasClosed(node, deletion), state, nowNanos);
-    }
-
-    /** Whether this is true of every node that may hold a lease. */
-    boolean allHolders(Predicate<String> test, ClusterState state, long nowNanos) {
         Set<String> holders = new HashSet<>(state.nodes().keySet());
         holders.addAll(lastAsked.keySet());
-        return holders.stream().allMatch(node -> test.test(node) || hasLapsed(node, nowNanos));
+        return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
+                || holders.stream().allMatch(node -> hasClosed(node, deletion) || hasLapsed(node, nowNanos));
     }
 
     private boolean hasClosed(String node, Deletion deletion) {

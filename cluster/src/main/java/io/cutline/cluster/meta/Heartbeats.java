@@ -11,11 +11,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
 final class Heartbeats {
-    private record Beat(NodeInfo node, long version, int level, long atNanos) {}
+    private record Beat(NodeInfo node, long version, long atNanos) {}
 
     private final Map<String, Beat> beats = new HashMap<>();
     /** Silence before this proves nothing, since nobody was listening. */
@@ -39,17 +38,16 @@ final class Heartbeats {
                 .filter(address -> !address.equals(node.transport()));
     }
 
-    void heard(NodeInfo node, long version, int level, long nowNanos) {
-        beats.put(node.name(), new Beat(node, version, level, nowNanos));
+    void heard(NodeInfo node, long version, long nowNanos) {
+        beats.put(node.name(), new Beat(node, version, nowNanos));
     }
 
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
-        MembershipTimeouts timeouts = MembershipTimeouts.of(state);
-        long silentNanos = timeouts.silent().toNanos();
+        long downNanos = MembershipTimeouts.of(state).down().toNanos();
+        long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
         Map<String, NodeInfo> truth = new TreeMap<>(state.nodes());
-        truth.replaceAll((name, node) ->
-                silenceNanos(name, nowNanos) < patience(node, timeouts).toNanos() ? node : node.asDown());
+        truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < downNanos ? node : node.asDown());
         beats.forEach((name, beat) -> {
             if (nowNanos - beat.atNanos() < silentNanos) {
                 truth.merge(name, beat.node(), (known, heard) -> heard.withDraining(known.draining()));
@@ -58,12 +56,6 @@ final class Heartbeats {
         return truth.values().stream()
                 .filter(node -> !node.equals(state.nodes().get(node.name())))
                 .toList();
-    }
-
-    /** A node that has yet to find this leader may be waiting its turn. */
-    private Duration patience(NodeInfo node, MembershipTimeouts timeouts) {
-        boolean mayBeWaiting = !beats.containsKey(node.name()) && timeouts.waitsItsTurn(node);
-        return mayBeWaiting ? timeouts.down().plus(timeouts.turnOf(node.name())) : timeouts.down();
     }
 
     Set<String> downFor(Duration time, ClusterState state, long nowNanos) {
@@ -76,21 +68,7 @@ final class Heartbeats {
         long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
         return state.nodes().keySet().stream()
                 .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < silentNanos)
-                .allMatch(node -> has(node, version));
-    }
-
-    /** The lowest wire level among all nodes, founders that are not listed yet included. One that is away might be of any. */
-    int lowestLevel(ClusterState state) {
-        return Stream.concat(state.nodes().keySet().stream(), state.metadata().members().stream())
-                .mapToInt(node -> state.isUp(node) && beats.containsKey(node)
-                        ? beats.get(node).level()
-                        : 0)
-                .min()
-                .orElse(0);
-    }
-
-    boolean has(String node, long version) {
-        return beats.containsKey(node) && beats.get(node).version() >= version;
+                .allMatch(node -> beats.containsKey(node) && beats.get(node).version() >= version);
     }
 
     private long silenceNanos(String node, long nowNanos) {

@@ -3,7 +3,6 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.FieldOption;
 import io.cutline.core.data.Mapping;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -12,12 +11,12 @@ import java.util.Map;
 
 /** What an index may be called, and how large it may be. */
 public final class IndexRules {
+    /** For the index as a whole, however many requests added them. */
+    public static final int MAX_FIELDS = 1000;
+
     private static final int MAX_NAME_BYTES = 255;
     /** Each shard costs heap, file handles and memory maps, even when empty. */
     private static final int MAX_SHARDS_PER_NODE = 3000;
-
-    /** Each stores its field's value once more. */
-    private static final int MAX_SUB_FIELDS = 4;
 
     private static final String FORBIDDEN = "\\/*?\"<>| ,#:";
 
@@ -45,40 +44,14 @@ public final class IndexRules {
         }
     }
 
-    public static void checkFields(Mapping mapping) {
-        Map<String, Integer> subFields = new HashMap<>();
-        for (Mapping.Field field : mapping.fields()) {
-            if (field.has(FieldOption.SUB_FIELD) && subFields.merge(field.path(), 1, Integer::sum) > MAX_SUB_FIELDS) {
-                throw ErrorCode.BAD_REQUEST.error(
-                        "field [", field.path(), "] may have ", MAX_SUB_FIELDS, " sub-fields");
-            }
-        }
-        if (Math.max(mapping.fields().size(), mapping.dynamic().size()) > Mapping.MAX_FIELDS) {
+    static void checkFields(Mapping mapping) {
+        if (mapping.fields().size() > MAX_FIELDS) {
             throw ErrorCode.BAD_REQUEST.error(
                     "an index may have ",
-                    Mapping.MAX_FIELDS,
+                    MAX_FIELDS,
                     " fields, not ",
-                    Math.max(mapping.fields().size(), mapping.dynamic().size()));
+                    mapping.fields().size());
         }
-    }
-
-    /** {@code state} already holds {@code index}. */
-    static void checkAliases(ClusterState state, IndexInfo index) {
-        if (index.aliases().size() > IndexInfo.MAX_ALIASES) {
-            throw ErrorCode.BAD_REQUEST.error("an index may have ", IndexInfo.MAX_ALIASES, " aliases");
-        }
-        index.aliases().forEach((alias, forWrites) -> {
-            checkName(alias);
-            state.requireNoDeletion(alias);
-            require(alias, state.index(alias).isEmpty(), "an alias must not have the name of an index");
-            if (forWrites
-                    && state.named(alias).stream()
-                                    .filter(each -> each.aliases().get(alias))
-                                    .count()
-                            > 1) {
-                throw ErrorCode.BAD_REQUEST.error("alias [", alias, "] would have more than one write index");
-            }
-        });
     }
 
     /** For replicas that are yet to be placed, and will be spread evenly. */

@@ -8,16 +8,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A node's lease on its view of the metadata. While it lasts, no deletion or change of aliases that the node has not heard of is acknowledged.
+ * A node's lease on its view of the metadata. While it lasts, no deletion that the node has not heard of is acknowledged.
  * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
  * Thread-safe.
  */
 final class Lease {
     /** Twice what a failover of the metadata may take. It is also how long a deletion waits for a node that has just gone silent. */
     static final Duration LENGTH = Duration.ofSeconds(10);
-
-    /** When the leader may take one to have ended. The holder's clock may run a twentieth slower than its own. */
-    static final Duration LAPSED_AFTER = LENGTH.multipliedBy(21).dividedBy(20);
 
     private static final Duration RENEWAL_PATIENCE = Duration.ofSeconds(4);
     private static final CompletableFuture<Void> HELD = CompletableFuture.completedFuture(null);
@@ -49,7 +46,7 @@ final class Lease {
         return untilNanos - scheduler.nanoTime() < LENGTH.toNanos() * 6 / 10;
     }
 
-    boolean isHeld() {
+    private boolean isHeld() {
         return untilNanos - scheduler.nanoTime() > 0;
     }
 

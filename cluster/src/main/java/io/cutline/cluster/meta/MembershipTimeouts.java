@@ -1,23 +1,15 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
-import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import java.time.Duration;
 
 /**
  * How fast membership goes among so many nodes. Every node polls the one leader, so a larger cluster polls more slowly,
  * and is slower to call a node down. Nothing urgent waits for that: queries, writes and cuts each watch their own peers.
  */
-record MembershipTimeouts(int nodes, Timings timings) {
-    /** More small nodes than this, all looking for the leader at once, would keep its voters from electing one. */
-    private static final int CROWD = 100;
-
-    private static final Duration AN_ELECTION = Duration.ofSeconds(2);
-
+record MembershipTimeouts(int nodes) {
     static MembershipTimeouts of(ClusterState state) {
-        return new MembershipTimeouts(state.nodes().size(), Timings.of(state));
+        return new MembershipTimeouts(state.nodes().size());
     }
 
     /** The longest that the leader holds a poll, and so the time between a node's heartbeats. 500 polls a second at most. */
@@ -37,16 +29,6 @@ record MembershipTimeouts(int nodes, Timings timings) {
     /** Between attempts to find the leader, whose voters may be busy electing it. */
     Duration retryPause() {
         return Duration.ofMillis(50L * Math.max(1, nodes / 100));
-    }
-
-    /** Whether this node, having lost the leader, leaves the search to those whose queries need a lease. */
-    boolean waitsItsTurn(NodeInfo node) {
-        return nodes > CROWD && timings == Timings.SMALL_NODES && !node.traits().coordinates();
-    }
-
-    /** For how long it then waits. A hundred nodes have their turn in each second. */
-    Duration turnOf(String node) {
-        return AN_ELECTION.plusMillis(10L * IndexInfo.shardOf(node, nodes));
     }
 
     /** The least time between the leader's passes over all nodes and groups. None in a small cluster. */

@@ -2,9 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
-import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
-import io.cutline.core.wire.WireLevel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.UUID;
@@ -15,34 +13,17 @@ final class MetadataCalls {
     /** The longest that the leader waits for a state to spread. */
     static final Duration SPREAD_LIMIT = Duration.ofSeconds(3);
 
-    /**
-     * Names a state. Two histories may use one version, as after an accepted loss, and a delta must not cross them.
-     *
-     * @param level only from a node that has no state yet: the {@link WireLevel} of its build, since it may be unable to read one
-     */
-    record Stamp(
-            long version,
-            long checksum,
-            @Added(tag = 0, skippable = true) int level) {
-        static final Stamp NONE = new Stamp(0, 0, WireLevel.CURRENT);
-
-        Stamp(long version, long checksum) {
-            this(version, checksum, 0);
-        }
+    /** Names a state. Two histories may use one version, as after an accepted loss, and a delta must not cross them. */
+    record Stamp(long version, long checksum) {
+        static final Stamp NONE = new Stamp(0, 0);
     }
 
     /**
      * The caller says how long it will wait, since it may not know yet how large the cluster has become.
      *
      * @param closed the indices that the caller knows to be deleted, and of which it has no replica open
-     * @param level the {@link WireLevel} of the caller's build
      */
-    record Poll(
-            NodeInfo node,
-            Stamp held,
-            long holdMillis,
-            Set<UUID> closed,
-            @Added(tag = 0, skippable = true) int level) {}
+    record Poll(NodeInfo node, Stamp held, long holdMillis, Set<UUID> closed) {}
 
     /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
     record Answer(StateUpdate stateUpdate, long leaseMillis) {}
@@ -74,10 +55,6 @@ final class MetadataCalls {
 
     /** Answered when every responsive node has this version. */
     static final Rpc<Long, Rpc.Empty> SPREAD = Rpc.of("meta.spread", Rpc.Lane.CONTROL, Long.class, Rpc.Empty.class);
-
-    /** Answered when no node has both an older version and a {@link Lease}. */
-    static final Rpc<Long, Rpc.Empty> SPREAD_TO_HOLDERS =
-            Rpc.of("meta.spreadToHolders", Rpc.Lane.CONTROL, Long.class, Rpc.Empty.class);
 
     private MetadataCalls() {}
 }

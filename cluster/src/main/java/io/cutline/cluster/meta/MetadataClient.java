@@ -5,13 +5,11 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Codec;
-import io.cutline.core.wire.WireLevel;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -55,10 +53,6 @@ public final class MetadataClient implements Catalog {
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile Consumer<String> watch = _ -> {};
-    /** A voter whose last poll timed out. It is polled on the side, so that the search for its successor does not wait for it. */
-    private Optional<String> silent = Optional.empty();
-
-    private CompletableFuture<?> pollOfSilent = CompletableFuture.completedFuture(null);
     private int nextCandidate;
     private int misses;
     private int nameRefusals;
@@ -113,11 +107,6 @@ public final class MetadataClient implements Catalog {
         return lease.held().thenApply(_ -> state());
     }
 
-    /** Whether {@link #leased} would answer at once. */
-    public boolean isLeased() {
-        return lease.isHeld();
-    }
-
     @Override
     public CompletableFuture<ClusterState> sync() {
         return sync(SYNC_PATIENCE);
@@ -141,19 +130,6 @@ public final class MetadataClient implements Catalog {
 
     /** Applies a command once, however often it has to be sent. Gives the version of a state that shows it. */
     public CompletableFuture<Long> submit(Command command) {
-        if (WireLevel.canRead(state().level(), Command.class, command)) {
-            return send(command);
-        }
-        // A node of an older build would stop at the log's entry, and could follow the metadata no further.
-        return syncPatiently().thenCompose(newest -> {
-            if (!WireLevel.canRead(newest.level(), Command.class, command)) {
-                throw newest.notUpgraded("this change");
-            }
-            return send(command);
-        });
-    }
-
-    private CompletableFuture<Long> send(Command command) {
         MetadataMachine.Request request = new MetadataMachine.Request(UUID.randomUUID(), command);
         return callLeader(
                         MetadataCalls.SUBMIT,
@@ -171,11 +147,6 @@ public final class MetadataClient implements Catalog {
         return callLeader(MetadataCalls.SPREAD, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1), CHANGE_PATIENCE)
                 .thenCompose(_ ->
                         state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently());
-    }
-
-    /** Completes when {@link #leased} gives that version or a later one on every node, or fails there. A silent node makes it take 10 s. */
-    public CompletableFuture<?> spreadToHolders(long version) {
-        return callLeader(MetadataCalls.SPREAD_TO_HOLDERS, version, Lease.LAPSED_AFTER.plusSeconds(1), CHANGE_PATIENCE);
     }
 
     private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
@@ -196,31 +167,14 @@ public final class MetadataClient implements Catalog {
         Runnable again =
                 () -> scheduler.schedule(MembershipTimeouts.of(state()).retryPause(), () -> attempt(call, reply));
         leader.ifPresentOrElse(
-                node -> {
-                    CompletableFuture<R> answer = call.apply(node);
-                    abandonIfReplaced(node, answer);
-                    answer.whenComplete((value, failure) -> {
-                        if (failure == null) {
-                            reply.complete(value);
-                        } else {
-                            again.run();
-                        }
-                    });
-                },
-                again);
-    }
-
-    /** A paused leader neither answers nor refuses, and the polls find its successor well before the call would time out. */
-    private void abandonIfReplaced(String node, CompletableFuture<?> answer) {
-        Scheduler.Timer timer =
-                scheduler.schedule(MembershipTimeouts.of(state()).retryPause(), () -> {
-                    if (leader.filter(now -> !now.equals(node)).isPresent()) {
-                        answer.cancel(false);
+                node -> call.apply(node).whenComplete((value, failure) -> {
+                    if (failure == null) {
+                        reply.complete(value);
                     } else {
-                        abandonIfReplaced(node, answer);
+                        again.run();
                     }
-                });
-        answer.whenComplete((_, _) -> timer.cancel());
+                }),
+                again);
     }
 
     private void poll() {
@@ -230,56 +184,27 @@ public final class MetadataClient implements Catalog {
             return;
         }
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
-        if (leader.isEmpty() && silent.equals(Optional.of(node))) {
-            pollOnTheSide(node);
-            nextCandidate = candidates.indexOf(node) + 1;
-            scheduler.schedule(retryPause(candidates), this::poll);
-            return;
-        }
         VersionedState base = versionedState;
-        long askedNanos = scheduler.nanoTime();
         CompletableFuture<Void> heard = base.state().version() == 0
                 ? transport
                         .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
                         .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
-        boolean waits = !candidates.contains(self.name())
-                && MembershipTimeouts.of(base.state()).waitsItsTurn(self);
-        if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut() && !waits) {
+        if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut()) {
             // One broken link must not cost this node its lease.
             candidates.forEach(watch);
         }
         heard.whenCompleteAsync(
                 (_, failure) -> {
-                    if (failure != null && CutlineException.of(failure).code() == ErrorCode.UNSUPPORTED) {
-                        refused.complete(CutlineException.of(failure).getMessage());
-                    }
-                    leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
-                    if (failure == null) {
-                        silent = Optional.empty();
-                    } else if (!waits && base.state().version() > 0 && hasTimedOut(askedNanos)) {
-                        silent = Optional.of(node);
-                    }
+                    leader = failure == null ? Optional.of(node) : Optional.empty();
                     // After a miss, go on from the node that missed: coming straight back to it may cost
                     // another timeout.
+                    nextCandidate = candidates.indexOf(node) + 1;
                     misses = failure == null ? 0 : misses + 1;
-                    // But a node that would then wait for seconds first makes sure that the leader is gone.
-                    nextCandidate = candidates.indexOf(node) + (waits && misses == 1 ? 0 : 1);
-                    Duration pause = waits && misses > 0 ? pauseInACrowd(candidates) : retryPause(candidates);
-                    scheduler.schedule(failure == null && nameRefusals == 0 ? Duration.ZERO : pause, this::poll);
+                    scheduler.schedule(
+                            failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
                 },
                 scheduler);
-    }
-
-    private boolean hasTimedOut(long askedNanos) {
-        return scheduler.nanoTime() - askedNanos
-                > MembershipTimeouts.of(state()).hold().multipliedBy(2).toNanos();
-    }
-
-    private void pollOnTheSide(String node) {
-        if (pollOfSilent.isDone()) {
-            pollOfSilent = ask(node).thenRunAsync(() -> leader = leader.or(() -> Optional.of(node)), scheduler);
-        }
     }
 
     private CompletableFuture<Void> ask(String node) {
@@ -291,17 +216,14 @@ public final class MetadataClient implements Catalog {
                         deletion.groups().stream().map(GroupInfo::id).allMatch(hasClosed))
                 .map(Deletion::index)
                 .collect(Collectors.toCollection(TreeSet::new));
-        // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
-        // replicas have closed.
-        Duration hold = leader.isEmpty() || lease.isRunningOut() || closed.size() < deletions.size()
-                ? pace.retryPause()
-                : pace.hold();
+        // Clients may be waiting for this poll's lease, or for the next poll's word that the replicas have closed.
+        Duration hold = lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
         return transport
                 .call(
                         node,
                         MetadataCalls.POLL,
-                        new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed, WireLevel.CURRENT),
+                        new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed),
                         pace.silent())
                 .thenAcceptAsync(
                         answer -> {
@@ -313,15 +235,6 @@ public final class MetadataClient implements Catalog {
                             }
                         },
                         scheduler);
-    }
-
-    /** When its turn has come, it asks all the voters one after another. */
-    private Duration pauseInACrowd(List<String> candidates) {
-        MembershipTimeouts timeouts = MembershipTimeouts.of(state());
-        if (misses == 1) {
-            return timeouts.retryPause();
-        }
-        return (misses - 2) % candidates.size() == 0 ? timeouts.turnOf(self.name()) : RETRY_PAUSE;
     }
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */

@@ -9,10 +9,8 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.wire.WireLevel;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -55,7 +53,6 @@ final class MetadataLeader {
     private final StateHistory stateHistory = new StateHistory();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
-    private final Set<String> tooOld = new HashSet<>();
     private CompletableFuture<?> proposal = CompletableFuture.completedFuture(null);
     private CompletableFuture<?> confirmation = CompletableFuture.completedFuture(null);
     private long confirmAtNanos;
@@ -91,13 +88,12 @@ final class MetadataLeader {
 
     CompletableFuture<MetadataCalls.Answer> poll(MetadataCalls.Poll poll) {
         long now = scheduler.nanoTime();
-        requireLevel(poll.node().name(), poll.level());
         Optional<String> rival = heartbeats.rival(poll.node(), replica.state(), now);
         if (rival.isPresent()) {
             return CompletableFuture.completedFuture(
                     new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0));
         }
-        heartbeats.heard(poll.node(), poll.held().version(), poll.level(), now);
+        heartbeats.heard(poll.node(), poll.held().version(), now);
         grants.asked(poll.node().name(), poll.closed(), now);
         if (MembershipTimeouts.of(replica.state()).reviewGap().isZero()) {
             releaseSpreads();
@@ -107,19 +103,6 @@ final class MetadataLeader {
             polls.add(held);
         }
         return held.released().thenApply(_ -> answerTo(poll, now));
-    }
-
-    private void requireLevel(String node, int known) {
-        int level = replica.state().level();
-        if (known < level) {
-            CutlineException refusal = ErrorCode.UNSUPPORTED.error(
-                    "node %s runs a build of wire level %d, and the cluster has been upgraded to level %d: upgrade that node"
-                            .formatted(node, known, level));
-            if (tooOld.add(node)) {
-                LOG.warn("Refused: {}", refusal.getMessage());
-            }
-            throw refusal;
-        }
     }
 
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
@@ -137,10 +120,7 @@ final class MetadataLeader {
         return answered;
     }
 
-    CompletableFuture<MetadataCalls.StateUpdate> sync(String node, MetadataCalls.Stamp held) {
-        if (held.version() == 0) {
-            requireLevel(node, held.level());
-        }
+    CompletableFuture<MetadataCalls.StateUpdate> sync(MetadataCalls.Stamp held) {
         return replica.raft()
                 .confirmLeadership(term)
                 .thenApplyAsync(
@@ -158,23 +138,9 @@ final class MetadataLeader {
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
-        return await(held(
+        Held held = held(
                 () -> heartbeats.allResponsiveHave(version, replica.state(), scheduler.nanoTime()),
-                MetadataCalls.SPREAD_LIMIT));
-    }
-
-    /** By the deadline all leases from before the version have ended, and any later one came with news of it. */
-    CompletableFuture<Rpc.Empty> spreadToHolders(long version) {
-        if (replica.state().version() < version) {
-            // A later leader made it, and may have granted leases that this one knows nothing of.
-            throw deposed();
-        }
-        return await(held(
-                () -> grants.allHolders(node -> heartbeats.has(node, version), replica.state(), scheduler.nanoTime()),
-                Lease.LAPSED_AFTER));
-    }
-
-    private CompletableFuture<Rpc.Empty> await(Held held) {
+                MetadataCalls.SPREAD_LIMIT);
         spreads.add(held);
         releaseSpreads();
         return held.released();
@@ -242,11 +208,6 @@ final class MetadataLeader {
             corrections.forEach(
                     node -> LOG.info("Node {} at {} is {}", node.name(), node.transport(), node.up() ? "up" : "down"));
             return Optional.of(new Command.SeeNodes(corrections));
-        }
-        int level = state.level() < WireLevel.CURRENT ? heartbeats.lowestLevel(state) : 0;
-        if (level > state.level()) {
-            LOG.info("Every node knows wire level {}, so the cluster goes over to it", level);
-            return Optional.of(new Command.RaiseLevel(level));
         }
         Optional<Deletion> finished = grants.finished(state, now);
         if (finished.isPresent()) {

@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,23 +37,22 @@ public final class MetadataService implements MetadataBlob {
         this.rebuildAfter = rebuildAfter;
         this.random = random;
         serve(transport, MetadataCalls.POLL, MetadataLeader::poll);
-        transport.serve(MetadataCalls.SYNC, (from, held) -> asLeader(now -> now.sync(from, held)));
+        serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
-        serve(transport, MetadataCalls.SPREAD_TO_HOLDERS, MetadataLeader::spreadToHolders);
         scheduler.repeat(MetadataLeader.TICK, this::tick);
     }
 
     private <Q, R> void serve(
             Transport transport, Rpc<Q, R> rpc, BiFunction<MetadataLeader, Q, CompletableFuture<R>> handler) {
-        transport.serve(rpc, (_, request) -> asLeader(now -> handler.apply(now, request)));
-    }
-
-    private <R> CompletableFuture<R> asLeader(Function<MetadataLeader, CompletableFuture<R>> work) {
-        return CompletableFuture.completedFuture(work)
-                .thenComposeAsync(
-                        _ -> work.apply(leader().filter(MetadataLeader::isReady).orElseThrow(MetadataLeader::deposed)),
-                        scheduler);
+        transport.serve(
+                rpc,
+                (_, request) -> CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                _ -> handler.apply(
+                                        leader().filter(MetadataLeader::isReady).orElseThrow(MetadataLeader::deposed),
+                                        request),
+                                scheduler));
     }
 
     /** Opens this node's replica, in place of one that was closed. */

@@ -6,9 +6,7 @@ import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Role;
 import io.cutline.cluster.state.User;
-import io.cutline.core.wire.Added;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +20,6 @@ import java.util.stream.IntStream;
  * @param indices those that are new, or differ in more than their groups
  * @param users all of them, if any has changed
  * @param deletions likewise
- * @param roles likewise
  */
 record StateDelta(
         long version,
@@ -33,9 +30,8 @@ record StateDelta(
         List<GroupChange> groups,
         GroupInfo metadata,
         Optional<Map<String, User>> users,
-        Optional<Map<String, Deletion>> deletions,
-        @Added(tag = 0, since = 1) Optional<Map<String, Role>> roles,
-        @Added(tag = 1, since = 1) int level) {
+        Optional<Map<String, Deletion>> deletions) {
+
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
         List<GroupChange> groups = new ArrayList<>();
@@ -54,9 +50,7 @@ record StateDelta(
                 groups,
                 to.metadata(),
                 Optional.of(to.users()).filter(users -> !users.equals(from.users())),
-                Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())),
-                Optional.of(to.roles()).filter(roles -> !roles.equals(from.roles())),
-                to.level());
+                Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -91,8 +85,6 @@ record StateDelta(
                 newIndices,
                 metadata,
                 users.orElse(from.users()),
-                deletions.orElse(from.deletions()),
-                roles.orElse(from.roles()),
-                level);
+                deletions.orElse(from.deletions()));
     }
 }

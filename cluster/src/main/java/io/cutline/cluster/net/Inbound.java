@@ -106,10 +106,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                     return new Frame.Failure(id, coded.code(), String.valueOf(coded.getMessage())).encode();
                 })
                 .thenAccept(frame -> {
-                    // A caller that has cancelled waits for no reply.
-                    if (running.remove(id) != null) {
-                        channelWriter.send(frame);
-                    }
+                    running.remove(id);
+                    channelWriter.send(frame);
                 });
     }
 

@@ -4,8 +4,6 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.rpc.NoReply;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
-import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -37,13 +35,10 @@ import java.util.function.Consumer;
 /** The transport of a real node. It listens from the moment that it is made. */
 public final class NettyTransport implements Transport, AutoCloseable {
     /** {@code node} is absent for a seed, whose name is not known yet. */
-    public static final int WIRE_VERSION = Frame.WIRE_VERSION;
-
     private record Route(Optional<String> node, String address, Rpc.Lane lane) {}
 
     private final String self;
     private final Optional<PeerTls> tls;
-    private final MeterRegistry meters;
     private final Services services = new Services();
     private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -53,12 +48,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     /** In clear, and for any caller. */
     public NettyTransport(String self, InetSocketAddress bind) throws IOException {
-        this(self, bind, Optional.empty(), new SimpleMeterRegistry());
+        this(self, bind, Optional.empty());
     }
 
-    public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls, MeterRegistry meters)
-            throws IOException {
-        this.meters = meters;
+    public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls) throws IOException {
         this.tls = tls;
         this.self = self;
         int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
@@ -120,7 +113,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public <Q, R> void serve(Rpc<Q, R> rpc, Handler<Q, R> handler) {
-        services.add(new Services.Service<>(rpc, handler, meters.counter("cutline.calls", "call", rpc.name())));
+        services.add(new Services.Service<>(rpc, handler));
     }
 
     @Override

@@ -5,7 +5,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.Learners;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,14 +19,8 @@ public final class InitialPlacement {
     /** A group applies its log on one thread and is copied whole, so it is kept from growing large. */
     private static final int MAX_SHARDS_PER_GROUP = 100;
 
-    /** A small node that is busy with writes cannot commit more than this for a split or a move in good time. */
-    private static final int MAX_SHARDS_PER_SMALL_GROUP = 48;
-
     /** With fewer sets than this, the nodes that are left over are too large a part of the cluster to leave idle. */
     private static final int MANY_SETS = 4;
-
-    /** In a smaller cluster groups on all the nodes cost little, and a new index need not wait for splits to use them. */
-    private static final int MANY_NODES = 12;
 
     private InitialPlacement() {}
 
@@ -42,20 +35,12 @@ public final class InitialPlacement {
      */
     public static List<GroupInfo> groups(ClusterState state, IndexSettings settings, RandomGenerator random) {
         int shards = settings.shards();
-        boolean auto = settings.groups() == IndexSettings.AUTO;
-        int pieces = auto ? groupsWhileLight(state, settings) : settings.groups();
-        // A new index is empty. Its groups split as it grows, and each begins as a run of the pieces that they will end
-        // in.
-        int mostShards = Timings.of(state) == Timings.SMALL_NODES ? MAX_SHARDS_PER_SMALL_GROUP : MAX_SHARDS_PER_GROUP;
-        int count = auto && dataTakers(state).size() >= MANY_NODES
-                ? Math.ceilDiv(pieces, Math.max(1, mostShards / Math.ceilDiv(shards, pieces)))
-                : pieces;
+        int count = settings.groups() == IndexSettings.AUTO ? autoGroups(state, settings) : settings.groups();
         List<List<String>> places = places(state, count, settings.replicas() + 1, random);
         List<GroupInfo> groups = new ArrayList<>();
         for (int group = 0; group < count; group++) {
-            int first = group * pieces / count * shards / pieces;
-            int end = (group + 1) * pieces / count * shards / pieces;
-            groups.add(unstarted(first, end - first, places.get(group), random));
+            int first = group * shards / count;
+            groups.add(unstarted(first, (group + 1) * shards / count - first, places.get(group), random));
         }
         return List.copyOf(groups);
     }
@@ -75,13 +60,13 @@ public final class InitialPlacement {
     }
 
     /**
-     * How many groups it takes for a large index to use every node. That is one for each node, unless
+     * A new index is empty and may grow to any size, so it gets enough groups to use every node. That is one for each node, unless
      * the nodes have too few cores to apply so many logs at once: each further group then only adds entries and messages.
      */
-    static int usefulGroups(ClusterState state, IndexSettings settings) {
+    private static int autoGroups(ClusterState state, IndexSettings settings) {
         List<String> takers = dataTakers(state);
         int width = settings.replicas() + 1;
-        int sets = setsToUse(state, width);
+        int sets = takers.size() / width;
         int cores = takers.stream()
                 .mapToInt(node -> state.nodes().get(node).traits().cores())
                 .max()
@@ -91,30 +76,6 @@ public final class InitialPlacement {
                 ? sets * Math.max(cores, Math.ceilDiv(fewest, sets))
                 : Math.max(takers.size(), fewest);
         return Math.min(count, settings.shards());
-    }
-
-    /**
-     * How many groups an index has while one thread can easily apply each one's log. One for each set puts it on every node,
-     * and a small bulk then makes a third of the entries and calls that a group for each node would.
-     */
-    static int groupsWhileLight(ClusterState state, IndexSettings settings) {
-        int nodes = dataTakers(state).size();
-        int width = settings.replicas() + 1;
-        int sets = setsToUse(state, width);
-        int most = usefulGroups(state, settings);
-        boolean setsUseAllNodes = sets >= MANY_SETS || (sets > 1 && nodes % width == 0);
-        return setsUseAllNodes
-                ? Math.min(most, sets * Math.ceilDiv(settings.shards(), sets * MAX_SHARDS_PER_GROUP))
-                : most;
-    }
-
-    /**
-     * Among many small nodes an index leaves a third of the sets to others. A set that holds both sides of a join answers twice as
-     * many calls as the rest, and so would set the rate for all.
-     */
-    private static int setsToUse(ClusterState state, int width) {
-        int all = dataTakers(state).size() / width;
-        return Timings.of(state) == Timings.SMALL_NODES ? Math.min(all, Math.max(MANY_SETS, 2 * all / 3)) : all;
     }
 
     /** The nodes of each of so many groups. Groups of one set come together, so that a set holds one range of shards. */
@@ -128,7 +89,7 @@ public final class InitialPlacement {
         NodeCounts held = NodeCounts.replicas(state.dataGroups());
         NodeCounts led = NodeCounts.leaders(state.dataGroups());
         List<ReplicaSet> sets = ring.sets(width);
-        int[] shares = shares(sets, count, held, Timings.of(state) == Timings.SMALL_NODES, random);
+        int[] shares = shares(sets, count, held, random);
         return IntStream.range(0, sets.size())
                 .mapToObj(set -> sets.get(set).deal(shares[set], held, led, random))
                 .flatMap(List::stream)
@@ -136,32 +97,17 @@ public final class InitialPlacement {
                 .toList();
     }
 
-    /**
-     * How many groups each set gets. Each goes where this index is thinnest, and among equals where there is least of all.
-     *
-     * @param small whether the index should rather leave out sets that hold others, where its fullest set is no fuller for that. A
-     *     scan costs a call to each set, however few of the index's groups that has
-     */
-    private static int[] shares(
-            List<ReplicaSet> sets, int count, NodeCounts held, boolean small, RandomGenerator random) {
+    /** How many groups each set gets. Each goes where this index is thinnest, and among equals where there is least of all. */
+    private static int[] shares(List<ReplicaSet> sets, int count, NodeCounts held, RandomGenerator random) {
         int[] shares = new int[sets.size()];
         double[] load = sets.stream().mapToDouble(set -> set.mean(held)).toArray();
         // Indices that are created at once see the same loads, and should not all choose alike.
         int[] luck = random.ints(sets.size()).toArray();
-        Comparator<Integer> thinnest = Comparator.<Integer>comparingInt(
-                        set -> sets.get(set).mostHeld(shares[set] + 1))
-                .thenComparingInt(set -> sets.get(set).leastHeld(shares[set]))
-                .thenComparingDouble(set -> load[set])
-                .thenComparingInt(set -> luck[set]);
-        int most = Math.ceilDiv(
-                count * sets.getFirst().width(),
-                sets.stream().mapToInt(set -> set.nodes().size()).sum());
-        Comparator<Integer> fewest = Comparator.<Integer>comparingInt(
-                        set -> Math.max(most, sets.get(set).mostHeld(shares[set] + 1)))
-                .thenComparingDouble(set -> load[set] + sets.get(set).leastHeld(shares[set]))
-                .thenComparing(set -> shares[set] == 0)
-                .thenComparing(thinnest);
-        PriorityQueue<Integer> next = new PriorityQueue<>(small ? fewest : thinnest);
+        PriorityQueue<Integer> next = new PriorityQueue<>(
+                Comparator.<Integer>comparingInt(set -> sets.get(set).mostHeld(shares[set] + 1))
+                        .thenComparingInt(set -> sets.get(set).leastHeld(shares[set]))
+                        .thenComparingDouble(set -> load[set])
+                        .thenComparingInt(set -> luck[set]));
         IntStream.range(0, sets.size()).forEach(next::add);
         for (int group = 0; group < count; group++) {
             int set = next.remove();

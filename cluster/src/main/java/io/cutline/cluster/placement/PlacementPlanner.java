@@ -6,7 +6,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.Learners;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -131,14 +130,8 @@ public final class PlacementPlanner {
     }
 
     private Takers takersOf(IndexInfo index) {
-        // Among small nodes an index may lie on fewer than all, if its fullest is no fuller for that.
-        int replicas = index.groups().size() * (index.settings().replicas() + 1);
-        int tolerated = Timings.of(state) == Timings.SMALL_NODES ? Math.ceilDiv(replicas, dataTakers.size()) : 0;
         return new Takers(
-                state,
-                new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas, tolerated),
-                arrivals,
-                completions);
+                state, new Spread(NodeCounts.replicas(index.groups().stream()), allReplicas), arrivals, completions);
     }
 
     private void repair(IndexInfo index) {
@@ -227,9 +220,6 @@ public final class PlacementPlanner {
 
     private void evenCopies(IndexInfo index) {
         Takers choice = takersOf(index);
-        if (moveWholeGroups(index, choice)) {
-            return;
-        }
         for (GroupInfo group : straysFirst(index.groups())) {
             if (isAtRest(group) && dataTakers.containsAll(group.readers())) {
                 // Among equals the last goes, since the first leads.
@@ -240,82 +230,6 @@ public final class PlacementPlanner {
                         .ifPresent(moved -> change(group, moved, choice));
             }
         }
-    }
-
-    /**
-     * Moves groups from one set of nodes to another, all their voters at once, so that the nodes of a set go on holding the same
-     * shards. True while there are such moves to make, even if they must wait: moves of single replicas would break the sets up.
-     */
-    private boolean moveWholeGroups(IndexInfo index, Takers choice) {
-        NodeCounts held = choice.replicas().index();
-        ToIntFunction<List<String>> most =
-                nodes -> nodes.stream().mapToInt(held::get).max().orElseThrow();
-        ToIntFunction<GroupInfo> least =
-                group -> group.target().stream().mapToInt(held::get).min().orElseThrow();
-        List<GroupInfo> movable = new ArrayList<>(index.groups().stream()
-                .filter(group -> canMove(group)
-                        && group.members().size() == GroupInfo.MAX_VOTERS
-                        && index.settings().replicas() == GroupInfo.MAX_VOTERS - 1)
-                .filter(group -> least.applyAsInt(group) > 1
-                        && dataTakers.containsAll(group.hosts())
-                        && group.learners().hosts().isEmpty())
-                .toList());
-        List<List<String>> sets = movable.isEmpty() ? new ArrayList<>() : setsFor(index, held);
-        boolean wanted = false;
-        while (!sets.isEmpty() && !movable.isEmpty()) {
-            List<String> to = Collections.min(
-                    sets,
-                    Comparator.comparingInt(most)
-                            .thenComparingInt(nodes ->
-                                    nodes.stream().mapToInt(allReplicas::get).sum()));
-            List<GroupInfo> heavier = movable.stream()
-                    .filter(group -> least.applyAsInt(group) - most.applyAsInt(to) > 1
-                            && choice.replicas().improvesByMovingAll(group.target(), to)
-                            && crowding(to) <= crowding(group.target()))
-                    .toList();
-            wanted |= !heavier.isEmpty();
-            Optional<GroupInfo> group = heavier.stream().filter(this::isAtRest).max(Comparator.comparingInt(least));
-            if (group.isEmpty() || to.stream().anyMatch(node -> arrivals.get(node) >= MAX_ARRIVALS_PER_NODE)) {
-                sets.remove(to);
-            } else {
-                movable.remove(group.get());
-                retarget(
-                        group.get(),
-                        to.stream().sorted(allLeaders.fewestFirst()).toList(),
-                        choice);
-            }
-        }
-        return wanted;
-    }
-
-    /** The sets that hold groups of this index, and sets of the nodes that hold none: those of the whole ring where possible. */
-    private List<List<String>> setsFor(IndexInfo index, NodeCounts held) {
-        int width = GroupInfo.MAX_VOTERS;
-        Set<List<String>> sets = new LinkedHashSet<>();
-        index.groups().stream()
-                .map(GroupInfo::target)
-                .filter(nodes -> nodes.size() == width && dataTakers.containsAll(nodes))
-                .forEach(nodes -> sets.add(nodes.stream().sorted().toList()));
-        List<String> all = InitialPlacement.dataTakers(state);
-        Set<String> unused = new LinkedHashSet<>(
-                all.stream().filter(node -> held.get(node) == 0).toList());
-        for (int pass = 0; pass < 2 && unused.size() >= width; pass++) {
-            Ring ring = new Ring(state, pass == 0 ? all : List.copyOf(unused));
-            for (ReplicaSet set : ring.sets(width)) {
-                List<String> nodes = ring.acrossZones(set.nodes(), width);
-                if (unused.containsAll(nodes)) {
-                    sets.add(nodes);
-                    nodes.forEach(unused::remove);
-                }
-            }
-        }
-        return new ArrayList<>(sets);
-    }
-
-    private int crowding(List<String> nodes) {
-        return nodes.stream()
-                .mapToInt(node -> Zones.crowding(state, node, nodes))
-                .sum();
     }
 
     /** Groups that share their nodes with few others are the first to move, so that a set which a repair broke up forms again. */
@@ -408,6 +322,6 @@ public final class PlacementPlanner {
     }
 
     private boolean isAtRest(GroupInfo group) {
-        return canMove(group) && !group.moving() && !group.learners().moving() && !group.splitting();
+        return canMove(group) && !group.moving() && !group.learners().moving();
     }
 }

@@ -1,7 +1,6 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.memory.Workspace;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
@@ -95,18 +94,15 @@ final class Applier extends BaseStateMachine {
         if (!collect(part, flags)) {
             return () -> {};
         }
-        ByteString whole = ByteString.copyFrom(parts);
+        byte[] whole = ByteString.copyFrom(parts).toByteArray();
         parts.clear();
         if (halted || entry.getIndex() <= appliedIndex) {
             return () -> {};
         }
-        try (Workspace workspace = new Workspace(wiring.memory())) {
-            // The machine is given a copy, and decodes that into another.
-            workspace.cover(2L * whole.size());
+        try {
             Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
-                    : wiring.machine()
-                            .apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole.toByteArray());
+                    : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
             return () -> outcome.complete(result);
         } catch (Throwable failure) {
             halted = true;

@@ -112,6 +112,10 @@ final class Inbox {
         return handle(gate::report);
     }
 
+    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
+        return handle(() -> new RecoveryElection.Answer(gate.promise(claim.term(), claim.last())));
+    }
+
     void requireFollower(long term) {
         if (!gate.mayFollow(term)) {
             throw ErrorCode.UNAVAILABLE.error("this replica takes nothing from the leader of term ", term);
@@ -132,22 +136,16 @@ final class Inbox {
     }
 
     private <T> T guarded(Callable<T> task) throws Exception {
-        RatisRun ratis = run.get(); // Refuses if the replica has stopped.
+        var _ = run.get(); // Refuses if the replica has stopped.
         try {
             return task.call();
         } catch (Exception e) {
-            if (!isRefusal(e, ratis)) {
+            if (!(e instanceof CutlineException
+                    || e instanceof ServerNotReadyException
+                    || e.getCause() instanceof ServerNotReadyException)) {
                 wiring.fail().accept(e);
             }
             throw e;
         }
-    }
-
-    /** A run that has left may close its log in the middle of any task. Nothing is wrong then, and the next upkeep starts another. */
-    private static boolean isRefusal(Exception e, RatisRun ratis) {
-        return e instanceof CutlineException
-                || e instanceof ServerNotReadyException
-                || e.getCause() instanceof ServerNotReadyException
-                || (e instanceof IllegalStateException && ratis.hasLeft());
     }
 }

@@ -20,8 +20,6 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,29 +101,7 @@ final class LogFolder {
         if (durable.index() >= 0 || !segments().isEmpty()) {
             throw corrupt("the file with the term and the vote is missing", null);
         }
-        begin(0);
-    }
-
-    /** The next term is above that of {@code last}, so the terms in documents' versions go on rising. */
-    void beginAfter(Machine.Position last, List<String> voters) throws IOException {
-        Files.createDirectories(current);
-        writeConfiguration(naming(voters, last));
-        begin(last.term());
-    }
-
-    static LogEntryProto naming(List<String> voters, Machine.Position position) {
-        return LogEntryProto.newBuilder()
-                .setTerm(position.term())
-                .setIndex(position.index())
-                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(RatisRun.peers(voters).stream()
-                                .map(RaftPeer::getRaftPeerProto)
-                                .toList()))
-                .build();
-    }
-
-    private void begin(long term) throws IOException {
-        writeTerm(term);
+        writeTerm(0);
         for (Path folder :
                 List.of(current.getParent(), root, root.toAbsolutePath().getParent())) {
             IOUtils.fsync(folder, true);

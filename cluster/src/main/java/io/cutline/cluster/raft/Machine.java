@@ -25,11 +25,6 @@ public interface Machine {
     /** The entry up to which the state is on disk. The log may be dropped that far, and is replayed from there. Cheap. */
     Position durable();
 
-    /** Whether it is certain that no earlier replica of this group ever ran on this node, in any process and on any disk. */
-    default boolean isFirstOnItsNode() {
-        return false;
-    }
-
     /** Pins the files that hold the durable state, for a replica that is too far behind to use the log. */
     Snapshot snapshot() throws IOException;
 

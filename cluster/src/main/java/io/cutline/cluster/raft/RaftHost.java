@@ -9,8 +9,7 @@ import java.util.function.Consumer;
 /** Runs this node's replicas of Raft groups. */
 public interface RaftHost extends AutoCloseable {
     /**
-     * Starts a replica. It is recovering at first, whatever the folder holds, since an old disk looks like a crash. The
-     * exception is a machine that {@link Machine#isFirstOnItsNode is the first on its node}.
+     * Starts a replica. It is recovering at first, whatever the folder holds, since an old disk looks like a crash.
      *
      * @param folder for the log and the vote
      * @param members the voters, for a replica whose folder does not say. The first is preferred as the first leader. A
@@ -20,9 +19,6 @@ public interface RaftHost extends AutoCloseable {
      */
     RaftReplica open(UUID group, Path folder, List<String> members, Machine machine, Consumer<Throwable> onFailure)
             throws IOException;
-
-    /** Makes the folder that of a replica whose log is to go on from {@code last}, as if it had installed a snapshot. */
-    void beginLog(UUID group, Path folder, Machine.Position last, List<String> voters) throws IOException;
 
     @Override
     void close();

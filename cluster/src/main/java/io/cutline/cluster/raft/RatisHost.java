@@ -2,9 +2,6 @@ package io.cutline.cluster.raft;
 
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.memory.ChildPool;
-import io.cutline.core.memory.MemoryPool;
-import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -19,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,32 +26,19 @@ public final class RatisHost implements RaftHost {
     private final Scheduler scheduler;
     private final RaftSettings settings;
     private final PeerHealth health;
-    private final ChildPool memory;
     private final TermChecks termChecks;
     private final Throttle throttle = new Throttle(NodeSetting.RECOVERY_RATE.value());
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
-    private final LongAdder leadsLost = new LongAdder();
 
-    /** One that belongs to no node's pool. */
     public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
-        this(transport, scheduler, health, settings, MemoryPool.alone(MemoryUse.LOGS, Long.MAX_VALUE));
-    }
-
-    public RatisHost(
-            Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings, ChildPool memory) {
-        this.memory = memory;
         this.health = health;
         this.transport = transport;
         this.scheduler = scheduler;
         this.settings = settings;
-        termChecks = new TermChecks(
-                transport,
-                scheduler,
-                group -> {
-                    RatisReplica replica = replicas.get(group);
-                    return replica == null ? OptionalLong.empty() : replica.trustedTerm();
-                },
-                health::timings);
+        termChecks = new TermChecks(transport, scheduler, group -> {
+            RatisReplica replica = replicas.get(group);
+            return replica == null ? OptionalLong.empty() : replica.trustedTerm();
+        });
         route(
                 Calls.APPEND,
                 Calls.Append::group,
@@ -76,7 +59,10 @@ public final class RatisHost implements RaftHost {
                 RecoveryElection.REPORT,
                 group -> group,
                 (replica, _) -> replica.inbox().report());
-        route(RecoveryElection.PROMISE, RecoveryElection.Claim::group, (replica, claim) -> replica.promise(claim));
+        route(
+                RecoveryElection.PROMISE,
+                RecoveryElection.Claim::group,
+                (replica, claim) -> replica.inbox().promise(claim));
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
     }
@@ -109,11 +95,6 @@ public final class RatisHost implements RaftHost {
         return replica;
     }
 
-    @Override
-    public void beginLog(UUID group, Path folder, Machine.Position last, List<String> voters) throws IOException {
-        new LogFolder(folder, group).beginAfter(last, voters);
-    }
-
     Transport transport() {
         return transport;
     }
@@ -130,21 +111,8 @@ public final class RatisHost implements RaftHost {
         return health;
     }
 
-    /** How often a running replica here has ceased to lead without having handed over. Each time cost its group an election. */
-    public long leadsLost() {
-        return leadsLost.sum();
-    }
-
-    void noteLostLead() {
-        leadsLost.increment();
-    }
-
-    public TermChecks termChecks() {
+    TermChecks termChecks() {
         return termChecks;
-    }
-
-    ChildPool memory() {
-        return memory;
     }
 
     Throttle throttle() {

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -52,7 +51,6 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     private static final Duration POLL = Duration.ofMillis(15);
 
     private final Wiring wiring;
-    private final long startedNanos = System.nanoTime();
     private final SnapshotSender snapshots;
     private final Set<Replicator> replicators = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean canvassed = new AtomicBoolean();
@@ -120,7 +118,7 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     /** A leader tells a removed candidate to shut down, but closing a replica is for its owner. */
     private CompletableFuture<RequestVoteReplyProto> ask(RequestVoteRequestProto request) {
         ByteString peer = request.getServerRequest().getReplyId();
-        return (request.getPreVote() ? hearFrom(peer, System.nanoTime()) : CompletableFuture.completedFuture(null))
+        return (request.getPreVote() ? hearFrom(peer) : CompletableFuture.completedFuture(null))
                 .thenCompose(_ -> call(Calls.VOTE, peer, request.toByteArray()))
                 .thenApply(bytes -> Futures.unchecked(() -> RequestVoteReplyProto.parseFrom(bytes)).toBuilder()
                         .setShouldShutdown(false)
@@ -128,27 +126,13 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
     }
 
     /** Granting a pre-vote restarts the peer's election timer, so a replica that cannot hear the answer must not ask. */
-    private CompletableFuture<RecoveryGate.Report> hearFrom(ByteString peer, long sinceNanos) {
+    private CompletableFuture<?> hearFrom(ByteString peer) {
         return wiring.transport()
                 .call(
                         peer.toStringUtf8(),
                         RecoveryElection.REPORT,
                         wiring.group(),
-                        wiring.settings().electionTimeout())
-                .exceptionallyCompose(failure -> mayYetOpen(sinceNanos)
-                        ? CompletableFuture.completedFuture(peer)
-                                .thenComposeAsync(
-                                        _ -> hearFrom(peer, sinceNanos),
-                                        CompletableFuture.delayedExecutor(POLL.toNanos(), TimeUnit.NANOSECONDS))
-                        : CompletableFuture.failedFuture(failure));
-    }
-
-    /** The children of a split open at about the same moment on all nodes. To fail an election for that would cost a whole timeout. */
-    private boolean mayYetOpen(long askedNanos) {
-        long timeoutNanos = wiring.settings().electionTimeout().toNanos();
-        return wiring.machine().isFirstOnItsNode()
-                && askedNanos - startedNanos < timeoutNanos
-                && System.nanoTime() - askedNanos < timeoutNanos;
+                        wiring.settings().electionTimeout());
     }
 
     private static CompletableFuture<RequestVoteReplyProto> answer(

@@ -19,6 +19,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,11 +48,6 @@ final class RatisReplica implements RaftReplica, LogView {
     private volatile RatisRun run;
     private volatile List<String> learners = List.of();
     private long upkeeps;
-
-    /** The term in which the last upkeep found it leading, or else 0. */
-    private long ledTerm;
-
-    private volatile long handOverTerm;
 
     /** A change to the files, made between two runs. */
     private interface Edit {
@@ -83,17 +80,7 @@ final class RatisReplica implements RaftReplica, LogView {
         Admissions admissions = new Admissions(this);
         LogFolder log = new LogFolder(folder, group);
         wiring = new Wiring(
-                group,
-                transport,
-                host.settings(),
-                host.health()::timings,
-                host.throttle(),
-                host.memory(),
-                log,
-                machine,
-                gate,
-                admissions,
-                this::fail);
+                group, transport, host.settings(), host.throttle(), log, machine, gate, admissions, this::fail);
         inbox = new Inbox(wiring, serial, this::running);
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
@@ -106,11 +93,7 @@ final class RatisReplica implements RaftReplica, LogView {
     /** The lock holds back the shutdown that an early failure would begin. */
     synchronized void start() throws IOException {
         run = new RatisRun(wiring, firstMembers, -1);
-        host.termChecks().opened(wiring.group());
         wiring.gate().reset();
-        if (wiring.machine().isFirstOnItsNode()) {
-            wiring.gate().trustAsFirst();
-        }
         recoveryElection.start();
         scheduleUpkeep();
     }
@@ -200,16 +183,7 @@ final class RatisReplica implements RaftReplica, LogView {
 
     @Override
     public CompletableFuture<Void> transferLeadership(String node) {
-        return errand(() -> {
-            handOverTerm = term();
-            try {
-                membership.handOver(node);
-            } finally {
-                if (run.leads(handOverTerm)) {
-                    handOverTerm = 0;
-                }
-            }
-        });
+        return errand(() -> membership.handOver(node));
     }
 
     private CompletableFuture<Void> errand(Errand errand) {
@@ -227,8 +201,14 @@ final class RatisReplica implements RaftReplica, LogView {
                 throw ErrorCode.BAD_REQUEST.error("this node is not among the survivors ", survivors);
             }
             if (!Set.copyOf(voters().all()).equals(Set.copyOf(survivors))) {
-                LogEntryProto configuration =
-                        LogFolder.naming(survivors, new Machine.Position(term(), last().index() + 1));
+                LogEntryProto configuration = LogEntryProto.newBuilder()
+                        .setTerm(term())
+                        .setIndex(last().index() + 1)
+                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
+                                .addAllPeers(RatisRun.peers(survivors).stream()
+                                        .map(RaftPeer::getRaftPeerProto)
+                                        .toList()))
+                        .build();
                 restart(() -> {
                     folder().writeTerm(term() + TERMS_SKIPPED_BY_FORCE);
                     folder().writeConfiguration(configuration);
@@ -238,10 +218,6 @@ final class RatisReplica implements RaftReplica, LogView {
             }
             return null;
         });
-    }
-
-    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
-        return inbox.handle(() -> recoveryElection.answer(claim));
     }
 
     CompletableFuture<Void> receive(Calls.Pieces sent) {
@@ -306,30 +282,18 @@ final class RatisReplica implements RaftReplica, LogView {
 
     private Void upkeep() throws IOException {
         if (!run.isAlive()) {
-            if (!run.hasLeft()) {
+            if (voters().current().contains(wiring.transport().self())) {
                 throw new IOException("Ratis stopped after an error, which it has logged");
             }
             restart(() -> {});
         }
         leaderWatch.check(run);
         takeover.check();
-        countLostLead();
         run.feed(learners);
-        run.cache().account();
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
             run.truncate();
         }
         return null;
-    }
-
-    private void countLostLead() {
-        long term = run.term();
-        long leadsIn = run.leads(term) ? term : 0;
-        if (ledTerm != 0 && ledTerm != leadsIn && ledTerm != handOverTerm) {
-            LOG.info("Lost the lead of group {}, which it had in term {}", wiring.group(), ledTerm);
-            host.noteLostLead();
-        }
-        ledTerm = leadsIn;
     }
 
     private void fail(Throwable failure) {

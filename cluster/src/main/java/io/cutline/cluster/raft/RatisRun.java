@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.lucene.util.IOUtils;
-import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -41,7 +40,6 @@ final class RatisRun implements AutoCloseable {
     private final RatisLink link;
     private final RaftServer server;
     private final RaftServer.Division division;
-    private final LogCache cache;
     private final RaftGroupId groupId;
     private final ClientId client = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
@@ -61,23 +59,16 @@ final class RatisRun implements AutoCloseable {
         groupId = RaftGroupId.valueOf(wiring.group());
         applier = new Applier(wiring, durable, appliedIndex, this::log);
         link = new RatisLink(wiring);
-        RaftProperties properties =
-                RatisProperties.of(wiring.settings(), wiring.folder().root());
-        if (wiring.machine().isFirstOnItsNode() && members.indexOf(self) > 0) {
-            // Its peers are trusted from the start too, so they stand in turn, and the preferred leader first.
-            RatisProperties.setFirstElectionTimeout(
-                    properties, wiring.settings().heartbeat().multipliedBy(1 + members.indexOf(self)));
-        }
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self))
                 .setGroup(RaftGroup.valueOf(groupId, peers(voters.contains(self) ? voters : List.of())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setStateMachine(applier)
-                .setProperties(properties)
+                .setProperties(
+                        RatisProperties.of(wiring.settings(), wiring.folder().root()))
                 .setParameters(link.asParameters())
                 .build();
         division = server.getDivision(groupId);
-        cache = new LogCache(this::log, wiring.memory());
         try {
             server.start();
         } catch (IOException | RuntimeException e) {
@@ -101,10 +92,6 @@ final class RatisRun implements AutoCloseable {
 
     RaftLog log() {
         return division.getRaftLog();
-    }
-
-    LogCache cache() {
-        return cache;
     }
 
     RaftServer server() {
@@ -158,11 +145,6 @@ final class RatisRun implements AutoCloseable {
     /** Ratis closes itself after an error, and when it finds that it has been removed. */
     boolean isAlive() {
         return division.getInfo().isAlive() && division.getRaftLog().isOpened();
-    }
-
-    /** Whether Ratis has closed, with this replica no longer among the voters. */
-    boolean hasLeft() {
-        return !isAlive() && !voters().current().contains(wiring.transport().self());
     }
 
     boolean isLeader() {
@@ -288,7 +270,6 @@ final class RatisRun implements AutoCloseable {
         applier.halt();
         learnerFeed.ifPresent(feed -> feed.keepUp(List.of()));
         IOUtils.closeWhileHandlingException(server);
-        cache.close();
         // If Ratis was already closing itself, that call did not wait for it to let go of the files.
         for (int i = 0; i < 1000 && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
             LockSupport.parkNanos(10_000_000);

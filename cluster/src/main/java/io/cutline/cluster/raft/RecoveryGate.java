@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
  * <pre>
  * Recovering ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
  *    └────── every replica's promise ────▶ Chosen ──── applied up to the index ──▶ Trusted
- * Recovering ── opened from its running parent ──▶ Trusted
  * any ────── its own promise ─────────▶ Recovering, under a new nonce
  * </pre>
  */
@@ -95,12 +94,6 @@ final class RecoveryGate {
         if (isLoneVoter()) {
             standing = new Trusted();
         }
-    }
-
-    /** For the first replica that a node has ever had of its group, which has no promise to have forgotten. */
-    synchronized void trustAsFirst() {
-        assert standing instanceof Recovering || isLoneVoter();
-        standing = new Trusted();
     }
 
     private boolean isLoneVoter() {

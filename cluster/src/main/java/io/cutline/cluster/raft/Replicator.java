@@ -1,6 +1,5 @@
 package io.cutline.cluster.raft;
 
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
@@ -157,8 +156,7 @@ final class Replicator extends LogAppenderBase {
 
     private long millisUntilHeartbeat() {
         boolean stateUpdate = getRaftLog().getLastCommittedIndex() > toldCommit;
-        // Among small nodes cuts lag by more than a heartbeat.
-        long pause = stateUpdate && wiring.timings().get() == Timings.DEFAULT
+        long pause = stateUpdate
                 ? COMMIT_LINGER_MILLIS
                 : wiring.settings().heartbeat().toMillis();
         return pause - follower.getLastRpcSendTime().elapsedTimeMs();

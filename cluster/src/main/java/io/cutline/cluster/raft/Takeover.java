@@ -86,11 +86,7 @@ final class Takeover {
         if (wouldWin
                 && inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4))
                 && ratis.standInPlaceOf(leader)) {
-            LOG.info(
-                    "Taking the lead of group {} from {}, which lags: {}",
-                    wiring.group(),
-                    leader,
-                    health.evidenceOn(leader));
+            LOG.info("Taking the lead of group {} from {}, which lags", wiring.group(), leader);
             health.blame(leader);
             heedBacklogFromNanos = System.nanoTime() + Peer.PROBATION.toNanos();
         }

@@ -3,7 +3,6 @@ package io.cutline.cluster.recovery;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.raft.CorruptReplicaException;
-import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
@@ -11,13 +10,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +20,6 @@ final class ManagedReplica {
     private static final Logger LOG = LoggerFactory.getLogger(ManagedReplica.class);
     private static final Duration LOOK_EVERY = Duration.ofMillis(100);
     private static final Duration LOOK_AT_REST_EVERY = Duration.ofMillis(400);
-    private static final Duration LOOK_WHILE_WRITES_WAIT_EVERY = Duration.ofMillis(5);
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(10);
 
     private final UUID id;
@@ -36,18 +29,6 @@ final class ManagedReplica {
     private final Thread thread;
     private final CompletableFuture<Void> retire = new CompletableFuture<>();
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
-    /** Children hold it for reading while they take their shards, so that this replica does not close under them. */
-    private final ReadWriteLock handOver = new ReentrantReadWriteLock();
-
-    /** Children that went on without this replica's shards. They may have voted since, so they must not begin again from those. */
-    private final Set<UUID> passedOver = ConcurrentHashMap.newKeySet();
-
-    /** Whether children may take their shards now. */
-    private volatile boolean offered;
-
-    /** True until the replica has been opened from its parent's, or has found that it cannot be. */
-    private volatile boolean mayInherit = true;
-
     private volatile Optional<OpenReplica> open = Optional.empty();
     private volatile boolean whole;
     private volatile boolean damaged;
@@ -74,7 +55,6 @@ final class ManagedReplica {
                 if (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
                     keep(assignment);
                 }
-                offer(Optional.empty());
                 if (retire.isDone()) {
                     retired.complete(null);
                 }
@@ -96,14 +76,12 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
-            Optional<OpenReplica> inherited = mayInherit ? inherit(assignment) : Optional.empty();
-            if (inherited.isPresent() || (!mayInherit && prepare(assignment.group()))) {
-                try (OpenReplica replica = inherited.isPresent() ? inherited.get() : open(assignment)) {
+            if (prepare(assignment.group())) {
+                try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     damaged = false;
                     trouble = "";
                     tend(replica);
-                    offer(Optional.of(replica));
                 } finally {
                     open = Optional.empty();
                 }
@@ -113,106 +91,6 @@ final class ManagedReplica {
             backoff = ranWell ? LOOK_EVERY : Collections.min(List.of(backoff.multipliedBy(2), LONGEST_BACKOFF));
             noteFailure(e);
         }
-    }
-
-    /** If the group has split, keeps the replica as it is, open or closed, until the children here have taken their shards. */
-    private void offer(Optional<OpenReplica> replica) throws IOException, InterruptedException {
-        try {
-            while (orders.current() == ReplicaCommands.Plain.HAND_OVER) {
-                if (replica.isPresent()) {
-                    replica.get().throwIfFailed();
-                }
-                offered = offered || replica.filter(OpenReplica::isNearingSeal).isEmpty();
-                orders.rest(offered ? LOOK_EVERY : LOOK_WHILE_WRITES_WAIT_EVERY);
-            }
-        } finally {
-            withdrawOffer();
-        }
-    }
-
-    private void withdrawOffer() {
-        handOver.writeLock().lock();
-        try {
-            offered = false;
-        } finally {
-            handOver.writeLock().unlock();
-        }
-    }
-
-    /** Opens a child of a split from its parent's replica, if this node has one that will do. Waits until that is ready. */
-    private Optional<OpenReplica> inherit(ReplicaAssignment assignment) throws IOException, InterruptedException {
-        GroupInfo group = assignment.group();
-        ManagedReplica parent = group.origin()
-                .map(origin -> context.replicas().apply(origin.parent()))
-                .orElse(null);
-        boolean unopened = folder.isEmpty() || folder.has(Mark.INHERITING);
-        while (unopened && parent != null && parent.isHandingOverTo(id)) {
-            if (!orders.group().equals(Optional.of(group))) {
-                orders.wake();
-                return Optional.empty();
-            }
-            parent.handOver.readLock().lock();
-            try {
-                if (parent.offered) {
-                    Optional<OpenReplica> inherited = inheritFrom(parent.folder, assignment);
-                    if (inherited.isPresent()) {
-                        return inherited;
-                    }
-                    break;
-                }
-            } catch (IOException | RuntimeException e) {
-                // The next try takes the shards from the disk, and so needs none of them to be working.
-                parent.open.ifPresent(replica -> replica.fail(e));
-                throw e;
-            } finally {
-                parent.handOver.readLock().unlock();
-            }
-            orders.rest(LOOK_WHILE_WRITES_WAIT_EVERY);
-        }
-        if (parent != null && parent.orders.current() == ReplicaCommands.Plain.STOP) {
-            // The node is stopping, and the parent will be there again at the next start.
-            return Optional.empty();
-        }
-        if (unopened && group.origin().isPresent()) {
-            whole = false;
-            folder.clear();
-        }
-        if (parent != null) {
-            parent.passedOver.add(id);
-        }
-        mayInherit = false;
-        return Optional.empty();
-    }
-
-    private boolean isHandingOverTo(UUID child) {
-        return orders.current() == ReplicaCommands.Plain.HAND_OVER && !passedOver.contains(child);
-    }
-
-    /** The folder becomes what an old disk of the child would be, from the moment of its birth, with the marks of such a disk. */
-    private Optional<OpenReplica> inheritFrom(ReplicaFolder parent, ReplicaAssignment assignment) throws IOException {
-        GroupInfo group = assignment.group();
-        List<String> self = List.of(context.self());
-        boolean bornAlone = group.origin().orElseThrow().voters().equals(self);
-        if (group.rescue().number() > 0 || (bornAlone && !group.members().equals(self))) {
-            return Optional.empty();
-        }
-        folder.create();
-        folder.set(Mark.INHERITING, true);
-        CompletableFuture<Throwable> failure = new CompletableFuture<>();
-        failure.thenRun(orders::wake);
-        IORunnable onFilesMoved = () -> {
-            folder.set(Mark.ALONE, bornAlone);
-            markWhole();
-            folder.set(Mark.INHERITING, false);
-        };
-        Optional<Replica> replica =
-                assignment.inheritor().inherit(parent.path(), folder.path(), onFilesMoved, failure::complete);
-        mayInherit = replica.isEmpty();
-        return replica.map(opened -> new OpenReplica(opened, failure));
-    }
-
-    boolean mayInherit() {
-        return mayInherit;
     }
 
     private void noteFailure(Throwable failure) {
@@ -336,7 +214,7 @@ final class ManagedReplica {
                 reconfigurer.stepDown(group);
                 retired.complete(null);
             }
-            boolean atRest = whole && group.started() && !group.moving() && !group.splitting();
+            boolean atRest = whole && group.started() && !group.moving();
             orders.rest(atRest ? LOOK_AT_REST_EVERY : LOOK_EVERY);
         }
     }
@@ -377,15 +255,8 @@ final class ManagedReplica {
         orders.give(new ReplicaCommands.Keep(assignment));
     }
 
-    /** The metadata no longer names this replica. It is deleted, unless it is {@code awaited} by children of its group. */
-    void release(boolean awaited) {
-        orders.give(awaited ? ReplicaCommands.Plain.HAND_OVER : ReplicaCommands.Plain.DELETE);
-    }
-
-    CompletableFuture<Void> checkpoint() {
-        return open.flatMap(OpenReplica::splittable)
-                .orElseThrow(() -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", trouble))
-                .checkpointNow();
+    void drop() {
+        orders.give(ReplicaCommands.Plain.DELETE);
     }
 
     /** Completes when the replica has tried to give away any leadership that it has. */

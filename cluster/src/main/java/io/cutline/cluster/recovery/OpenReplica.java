@@ -2,11 +2,9 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.Replica;
-import io.cutline.cluster.raft.Splittable;
 import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -30,17 +28,8 @@ final class OpenReplica implements AutoCloseable {
         return replica;
     }
 
-    /** Empty for the metadata. */
-    Optional<Splittable> splittable() {
-        return replica instanceof Splittable splittable ? Optional.of(splittable) : Optional.empty();
-    }
-
     RaftReplica raft() {
         return replica.raft();
-    }
-
-    void fail(Throwable cause) {
-        failure.complete(cause);
     }
 
     void throwIfFailed() throws IOException {
@@ -54,14 +43,6 @@ final class OpenReplica implements AutoCloseable {
         RaftReplica.Status status = raft().status();
         return (status.role() == RaftReplica.Role.FOLLOWER || status.role() == RaftReplica.Role.LEADER)
                 && (status.members().contains(self) || group.learners().hosts().contains(self));
-    }
-
-    /** Whether it may yet come to hold a durable seal with no help from its peers. */
-    boolean isNearingSeal() {
-        Splittable own = splittable().orElseThrow();
-        RaftReplica.Status status = raft().status();
-        return own.durableSeal().isEmpty()
-                && (status.appliedIndex() < status.commitIndex() || own.seal().isPresent());
     }
 
     void sampleCommitIndex() {
@@ -85,13 +66,8 @@ final class OpenReplica implements AutoCloseable {
                         .exceptionally(_ -> false)
                         .completeOnTimeout(false, CONFIRM_MILLIS, TimeUnit.MILLISECONDS)
                 : CompletableFuture.completedFuture(false);
-        return leads.thenApply(confirmed -> new ReplicaReport.Running(
-                status,
-                confirmed,
-                recentCommitIndex,
-                counts,
-                shortOfSpace,
-                splittable().flatMap(Splittable::durableSeal)));
+        return leads.thenApply(
+                confirmed -> new ReplicaReport.Running(status, confirmed, recentCommitIndex, counts, shortOfSpace));
     }
 
     @Override

@@ -2,9 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.health.Peer;
 import io.cutline.cluster.meta.Command;
-import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.cluster.raft.Splittable;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
@@ -13,7 +11,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -21,7 +18,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a group's leader does for it: says that it has started, moves it to its target, splits it, and hands over to its preferred leader. */
+/** What a group's leader does for it: says that it has started, moves it to its target, and hands over to its preferred leader. */
 final class Reconfigurer {
     private static final Logger LOG = LoggerFactory.getLogger(Reconfigurer.class);
     /**
@@ -37,7 +34,6 @@ final class Reconfigurer {
     private final RaftReplica raft;
     private final ReplicaCommands orders;
     private final ReplicaManager.Context context;
-    private final Optional<Splitter> splitter;
     private CompletableFuture<Void> lastChange = CompletableFuture.completedFuture(null);
     private CompletableFuture<Long> settledInVersion = CompletableFuture.completedFuture(0L);
     private long transferFromNanos = System.nanoTime();
@@ -47,20 +43,14 @@ final class Reconfigurer {
         this.raft = replica.raft();
         this.orders = orders;
         this.context = context;
-        splitter = replica.splittable().map(own -> new Splitter(own, orders, context));
     }
 
     /** Takes one step, if this replica leads. A step that fails is taken again later, if it is still needed. */
     void act(GroupInfo group) throws InterruptedException {
-        // Before the role. Whoever leads with the seal applied knows that no leader without it can pass a term check.
-        Optional<Machine.Position> seal = replica.splittable().flatMap(Splittable::seal);
         RaftReplica.Status status = raft.status();
         try {
             if (status.role() != RaftReplica.Role.LEADER) {
                 postponeTransfer(Peer.SETTLING);
-                splitter.ifPresent(Splitter::forgetLoad);
-            } else if (seal.isPresent() && status.members().containsAll(group.members())) {
-                splitter.orElseThrow().finish(group, seal.get());
             } else if (!lastChange.isDone()) {
                 // A change toward a target that was given up cannot be called back, and may yet alter the voters.
                 orders.rest(AFTER_FAILURE);
@@ -72,11 +62,7 @@ final class Reconfigurer {
                 settle(group, group.withLearners(group.learners().settled()));
             } else if (replica.replica().isShortOfSpace()) {
                 yieldToOneWithSpace(group, status.term());
-            } else if (group.splitting() && isWhole(group, status)) {
-                sealInNextRound(group, status);
-            } else if (splitter.isPresent()
-                    && !splitter.get().beginIfDue(group, () -> isWhole(group, status))
-                    && !group.target().getFirst().equals(context.self())) {
+            } else if (group.shardCount() > 0 && !group.target().getFirst().equals(context.self())) {
                 yieldToPreferred(group, status.term());
             }
         } catch (CutlineException e) {
@@ -187,7 +173,8 @@ final class Reconfigurer {
         if (caughtUp(group, List.of(preferred), term, ReplicaReport::wouldLead).isEmpty()) {
             postponeTransfer(Peer.SETTLING);
         }
-        Duration untilRound = untilRound();
+        Duration untilRound =
+                TRANSFER_ROUND.minusMillis(Math.floorMod(System.currentTimeMillis(), TRANSFER_ROUND.toMillis()));
         if (System.nanoTime() - transferFromNanos >= 0 && untilRound.compareTo(AFTER_FAILURE.multipliedBy(2)) <= 0) {
             orders.rest(untilRound);
             if (isGoodTimeToHandOver(group, raft.status())) {
@@ -196,30 +183,6 @@ final class Reconfigurer {
             }
         }
         orders.rest(AFTER_FAILURE);
-    }
-
-    private static Duration untilRound() {
-        return TRANSFER_ROUND.minusMillis(Math.floorMod(System.currentTimeMillis(), TRANSFER_ROUND.toMillis()));
-    }
-
-    /** A replica that misses the seal must be copied afresh for each child, so a split waits until every voter keeps up. */
-    private boolean isWhole(GroupInfo group, RaftReplica.Status status) throws InterruptedException {
-        return !group.learners().moving()
-                && context.health().isSettled()
-                && caughtUp(group, group.members(), status.term(), report -> !report.stopping())
-                                .size()
-                        == group.members().size() - 1;
-    }
-
-    /** A split stalls writes and cuts as a hand-over does, so it keeps to the same rounds. */
-    private void sealInNextRound(GroupInfo group, RaftReplica.Status status) throws InterruptedException {
-        Duration untilRound = untilRound();
-        if (untilRound.compareTo(AFTER_FAILURE.multipliedBy(2)) > 0) {
-            orders.rest(AFTER_FAILURE);
-            return;
-        }
-        orders.rest(untilRound);
-        splitter.orElseThrow().seal(group, status.term());
     }
 
     /** A node that has just failed is still listed as up for some seconds, so the voters are asked as well. */

@@ -14,9 +14,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 public final class ReplicaCalls {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration FORCE_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(30);
 
-    /** @param stateVersion that of the newest state that the node has seen */
+    /** {@code stateVersion} is that of the newest state that the node has seen. */
     public record NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {}
 
     record Force(UUID group, List<String> survivors) {}
@@ -26,9 +25,6 @@ public final class ReplicaCalls {
     static final Rpc<UUID, ReplicaReport> REPLICA =
             Rpc.of("replicas.replica", Rpc.Lane.CONTROL, UUID.class, ReplicaReport.class);
     static final Rpc<Force, Rpc.Empty> FORCE = Rpc.of("replicas.force", Rpc.Lane.CONTROL, Force.class, Rpc.Empty.class);
-
-    static final Rpc<UUID, Rpc.Empty> CHECKPOINT =
-            Rpc.of("replicas.checkpoint", Rpc.Lane.CONTROL, UUID.class, Rpc.Empty.class);
 
     private final Transport transport;
 
@@ -45,13 +41,6 @@ public final class ReplicaCalls {
     CompletableFuture<Map<String, ReplicaReport>> askPeers(Collection<String> nodes, UUID group) {
         return gather(
                 nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
-    }
-
-    /** Fails unless all these nodes have checkpointed their replicas of the group. */
-    CompletableFuture<Void> checkpoint(UUID group, List<String> nodes) {
-        return CompletableFuture.allOf(nodes.stream()
-                .map(node -> transport.call(node, CHECKPOINT, group, CHECKPOINT_TIMEOUT))
-                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Makes the survivors the group's only voters, although writes may be lost. */

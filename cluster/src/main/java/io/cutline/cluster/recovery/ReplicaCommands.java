@@ -18,8 +18,6 @@ final class ReplicaCommands {
 
     enum Plain implements Order {
         WAIT,
-        /** The group has split, and children on this node have yet to take their shards. */
-        HAND_OVER,
         DELETE,
         STOP
     }
@@ -30,9 +28,9 @@ final class ReplicaCommands {
     /** DELETE and STOP are final. A replica that is wanted again after DELETE gets a new thread, and starts empty. */
     synchronized void give(Order next) {
         Optional<GroupInfo> before = group();
-        if (!isOver() && !next.equals(order)) {
+        if (!isOver()) {
             order = next;
-            if (next instanceof Plain || !group().equals(before)) {
+            if (isOver() || !group().equals(before)) {
                 wake();
             }
         }
@@ -67,11 +65,8 @@ final class ReplicaCommands {
         while (!future.isDone() && group().equals(Optional.of(group))) {
             rest(Duration.ofSeconds(1));
         }
-        // A rest that follows must not be cut short by this future, but by new orders it must.
+        // A rest that follows must not be cut short by this future.
         wakeUps.drainPermits();
-        if (!group().equals(Optional.of(group))) {
-            wake();
-        }
         if (!future.isDone()) {
             throw ErrorCode.CANCELLED.error("the group has changed");
         }

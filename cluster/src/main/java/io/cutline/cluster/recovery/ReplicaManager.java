@@ -22,26 +22,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** This node's replicas, of the metadata and of the indices. */
 public final class ReplicaManager implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaManager.class);
-
+    private static final Duration RECONCILE_EVERY = Duration.ofMillis(100);
     private static final Duration LEAST_REST = Duration.ofSeconds(5);
     /** Checksums take a fiftieth of one thread's time at most. */
     private static final int REST_PER_WORK = 50;
 
     /** What the replicas of one node share. */
-    record Context(
-            String self,
-            MetadataClient metadata,
-            ReplicaCalls peers,
-            PeerHealth health,
-            Semaphore opening,
-            Function<UUID, ManagedReplica> replicas) {}
+    record Context(String self, MetadataClient metadata, ReplicaCalls peers, PeerHealth health, Semaphore opening) {}
 
     /** What this node should hold. */
     public interface Duties {
@@ -66,15 +59,9 @@ public final class ReplicaManager implements AutoCloseable {
 
     public ReplicaManager(
             Transport transport, PeerHealth health, MetadataClient metadata, DataFolder folder, Duties duties) {
-        // Opening spends half of its time waiting for a cold disk.
-        int parallelOpens = Math.max(4, Runtime.getRuntime().availableProcessors());
+        int parallelOpens = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
         this.context = new Context(
-                transport.self(),
-                metadata,
-                new ReplicaCalls(transport),
-                health,
-                new Semaphore(parallelOpens),
-                replicas::get);
+                transport.self(), metadata, new ReplicaCalls(transport), health, new Semaphore(parallelOpens));
         this.folder = folder;
         this.duties = duties;
         transport.serve(ReplicaCalls.NODE, (_, _) -> report());
@@ -82,11 +69,8 @@ public final class ReplicaManager implements AutoCloseable {
         transport.serve(
                 ReplicaCalls.FORCE,
                 (_, force) -> require(force.group()).force(force.survivors()).thenApply(_ -> Rpc.Empty.INSTANCE));
-        transport.serve(
-                ReplicaCalls.CHECKPOINT,
-                (_, group) -> require(group).checkpoint().thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
-        reconciler.repeat(() -> health.timings().lookEvery(), this::reconcile);
+        reconciler.repeat(RECONCILE_EVERY, this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));
     }
 
@@ -96,7 +80,7 @@ public final class ReplicaManager implements AutoCloseable {
         }
         Duties.Known known = duties.now();
         replicas.values().removeIf(ManagedReplica::hasEnded);
-        // Parents first, since a child that finds none starts empty.
+        known.replicas().forEach((group, assignment) -> replica(group).assign(assignment));
         if (known.complete()) {
             Set<UUID> held = new HashSet<>(replicas.keySet());
             if (!applied.complete()) {
@@ -104,20 +88,9 @@ public final class ReplicaManager implements AutoCloseable {
             }
             held.stream()
                     .filter(group -> !known.replicas().containsKey(group))
-                    .forEach(group -> replica(group).release(isAwaitedParent(group, known)));
+                    .forEach(group -> replica(group).drop());
         }
-        known.replicas().forEach((group, assignment) -> replica(group).assign(assignment));
         applied = known;
-    }
-
-    private boolean isAwaitedParent(UUID group, Duties.Known known) {
-        return known.replicas().values().stream()
-                .map(ReplicaAssignment::group)
-                .filter(child -> child.origin()
-                        .filter(origin -> origin.parent().equals(group))
-                        .isPresent())
-                .map(child -> replicas.get(child.id()))
-                .anyMatch(child -> child == null || child.mayInherit());
     }
 
     /** Whether the group is being deleted, and this node has no replica of it open and will open none. Never waits. */

@@ -1,8 +1,6 @@
 package io.cutline.cluster.recovery;
 
-import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
-import io.cutline.core.wire.Added;
 import java.util.Optional;
 
 /**
@@ -19,15 +17,13 @@ public record ReplicaReport(boolean intact, Optional<Running> running, boolean s
      *
      * @param leads a quorum confirmed it, after it was asked
      * @param recentCommitIndex the commit index of a second or two ago. Followers always trail the present one under load
-     * @param durableSeal present if the group is splitting, and this replica could hand its shards to the children
      */
     public record Running(
             RaftReplica.Status status,
             boolean leads,
             long recentCommitIndex,
             long[] documentCounts,
-            boolean shortOfSpace,
-            @Added(tag = 0) Optional<Machine.Position> durableSeal) {}
+            boolean shortOfSpace) {}
 
     public boolean leads() {
         return running.filter(Running::leads).isPresent();

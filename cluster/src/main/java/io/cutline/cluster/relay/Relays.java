@@ -83,7 +83,7 @@ public final class Relays {
 
     /** As {@link Transport#call}, but a relayed call cannot be cancelled, and any failure of it is a {@link NoReply}. */
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-        if (!areInUse() || node.equals(transport.self())) {
+        if (nextHop(node).equals(node)) {
             return transport.call(node, rpc, request, timeout);
         }
         return send(new Parcel(node, rpc.name(), rpc.request().encode(request), timeout.toMillis(), grid.diameter()))
@@ -93,14 +93,9 @@ public final class Relays {
                 });
     }
 
-    /** Whether the cluster is too large for each node to call every other. */
-    public boolean areInUse() {
-        return grid().diameter() > 1;
-    }
-
     private CompletableFuture<Fate> send(Parcel parcel) {
         String hop = nextHop(parcel.to());
-        if (hop.equals(transport.self()) || parcel.hops() == 0) {
+        if (hop.equals(parcel.to()) || parcel.hops() == 0) {
             return deliver(rpcs.get(parcel.rpc()), parcel);
         }
         Waiting waiting = new Waiting(
@@ -127,11 +122,6 @@ public final class Relays {
     }
 
     private void dispatch(String hop, List<Waiting> calls) {
-        Waiting first = calls.getFirst();
-        if (calls.size() == 1 && first.parcel().to().equals(hop)) {
-            deliver(rpcs.get(first.parcel().rpc()), first.parcel()).thenAccept(first.fate()::complete);
-            return;
-        }
         Load load = new Load(calls.stream().map(Waiting::parcel).toList());
         carriage.call(
                         hop,

@@ -1,8 +1,10 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,12 +13,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Admin {
     /** Completes when the index takes writes. Fails with BAD_INDEX_NAME, INDEX_EXISTS or BAD_REQUEST. */
-    CompletableFuture<Void> createIndex(
-            String name, IndexSettings settings, Mapping mapping, List<AliasChange> aliases);
-
-    default CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
-        return createIndex(name, settings, mapping, List.of());
-    }
+    CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping);
 
     /**
      * Completes when no node can take a write to the index or answer from it. If that takes too long it fails with
@@ -25,16 +22,7 @@ public interface Admin {
     CompletableFuture<Void> deleteIndex(String name);
 
     /** Adds the fields that the index lacks. Every write sent afterwards is checked against them. */
-    CompletableFuture<Void> putMapping(String index, Mapping added);
-
-    /** Maps new fields of a dynamic index, unless others have taken their names, and gives the index as it then is. */
-    CompletableFuture<IndexInfo> offerFields(String index, List<Mapping.Field> fields);
-
-    /** Sets {@code gc_deletes}, where 0 unsets it. It holds for every write sent afterwards. */
-    CompletableFuture<Void> keepDeletes(String index, long millis);
-
-    /** Makes all the changes at once, or none. */
-    CompletableFuture<Void> changeAliases(List<AliasChange> changes);
+    CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields);
 
     /**
      * Changes {@code number_of_replicas}. The replicas come and go afterwards, learners before voters. Lowering it below two
@@ -42,14 +30,10 @@ public interface Admin {
      */
     CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced);
 
-    /**
-     * Changes {@code number_of_groups}, to {@link IndexSettings#AUTO} or to no fewer than there are. The groups split afterwards.
-     * Fewer fails with BAD_REQUEST, since groups never merge.
-     */
-    CompletableFuture<Void> setGroups(String index, int groups);
+    /** Makes a user, who needs both, or changes what is given. */
+    CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights);
 
-    /** Makes all the changes at once, or none. Fails with UNSUPPORTED if a node that is up could not read the result. */
-    CompletableFuture<Void> changeAccess(List<AccessChange> changes);
+    CompletableFuture<Void> deleteUser(String name);
 
     /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);

@@ -1,9 +1,6 @@
 package io.cutline.cluster.state;
 
-import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.wire.Added;
-import io.cutline.core.wire.WireLevel;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +17,6 @@ import java.util.stream.Stream;
  *
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
  * @param deletions the indices that are being deleted. They are not among {@code indices}
- * @param level the {@link WireLevel} that every node knows. Nothing above it is logged, or sent to a worker
  */
 public record ClusterState(
         long version,
@@ -28,22 +24,19 @@ public record ClusterState(
         Map<String, IndexInfo> indices,
         GroupInfo metadata,
         Map<String, User> users,
-        Map<String, Deletion> deletions,
-        @Added(tag = 0, since = 1) Map<String, Role> roles,
-        @Added(tag = 1, since = 1) int level) {
-    public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of()).withLevel(0);
+        Map<String, Deletion> deletions) {
+    public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
 
     public ClusterState {
         nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
         indices = Collections.unmodifiableMap(new TreeMap<>(indices));
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
-        roles = Collections.unmodifiableMap(new TreeMap<>(roles));
     }
 
-    /** A state without users, roles or deletions, at this build's level. */
+    /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of(), Map.of(), Map.of(), WireLevel.CURRENT);
+        this(version, nodes, indices, metadata, Map.of(), Map.of());
     }
 
     /** A state that no group replicates. */
@@ -79,50 +72,6 @@ public record ClusterState(
     public IndexInfo requireIndex(String name) {
         requireNoDeletion(name);
         return index(name).orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]"));
-    }
-
-    /** The error for something that is above the cluster's level. */
-    public CutlineException notUpgraded(String what) {
-        return ErrorCode.UNSUPPORTED.error(
-                what,
-                " needs a newer build on every node, and the cluster is at wire level ",
-                level,
-                ": upgrade the other nodes, or forget those that are gone");
-    }
-
-    /** The index that has this group, exactly as it is given. */
-    public Optional<IndexInfo> indexOf(GroupInfo group) {
-        return indices.values().stream()
-                .filter(index -> group.shardCount() > 0
-                        && group.firstShard() < index.settings().shards()
-                        && index.groupOf(group.firstShard()).equals(group))
-                .findFirst();
-    }
-
-    /** The index of this name, or those that have it as an alias. */
-    public List<IndexInfo> named(String name) {
-        IndexInfo index = indices.get(name);
-        return index != null
-                ? List.of(index)
-                : indices.values().stream()
-                        .filter(each -> each.aliases().containsKey(name))
-                        .toList();
-    }
-
-    /** The one index that a name or an alias stands for. An alias of several fails with BAD_REQUEST, unless one takes its writes and that will do. */
-    public Optional<IndexInfo> resolve(String name, boolean forWrites) {
-        List<IndexInfo> named = named(name);
-        if (named.size() <= 1) {
-            return named.stream().findFirst();
-        }
-        return Optional.of(named.stream()
-                .filter(index -> forWrites && index.aliases().get(name))
-                .findFirst()
-                .orElseThrow(() -> ErrorCode.BAD_REQUEST.error(
-                        "alias [",
-                        name,
-                        "] has more than one index",
-                        forWrites ? ", and none has is_write_index" : "")));
     }
 
     /** Empty for a node that names none, or is not listed. */
@@ -163,31 +112,27 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, roles, level);
-    }
-
-    public ClusterState withLevel(int newLevel) {
-        return new ClusterState(version, nodes, indices, metadata, users, deletions, roles, newLevel);
+        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users, deletions, roles, level);
+        return new ClusterState(version, newNodes, indices, metadata, users, deletions);
     }
 
-    public ClusterState withAccess(Map<String, User> newUsers, Map<String, Role> newRoles) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, newRoles, level);
+    public ClusterState withUsers(Map<String, User> newUsers) {
+        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users, deletions, roles, level);
+        return new ClusterState(version, nodes, changed, metadata, users, deletions);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
         Map<String, Deletion> changed = new TreeMap<>(deletions);
         changed.put(name, deletion);
-        return new ClusterState(version, nodes, indices, metadata, users, changed, roles, level);
+        return new ClusterState(version, nodes, indices, metadata, users, changed);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -201,7 +146,7 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users, pending, roles, level);
+        return new ClusterState(version, nodes, changed, metadata, users, pending);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -212,6 +157,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, roles, level);
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions);
     }
 }

@@ -1,12 +1,7 @@
 package io.cutline.cluster.state;
 
-import io.cutline.core.wire.Added;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
-import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /**
@@ -17,8 +12,6 @@ import java.util.stream.Stream;
  * @param abandoned nodes of a target that was given up. They may have become voters, so they keep their replicas until the
  *     move ends
  * @param started false until it has had a leader. Before that it holds no write, and may be replaced
- * @param splitAt if it is to split, the first shard of each of its children but the lowest. A split is never called off
- * @param origin present if it is the child of a split
  */
 public record GroupInfo(
         UUID id,
@@ -29,9 +22,7 @@ public record GroupInfo(
         List<String> abandoned,
         Learners learners,
         boolean started,
-        Rescue rescue,
-        @Added(tag = 0) List<Integer> splitAt,
-        @Added(tag = 1) Optional<Origin> origin) {
+        Rescue rescue) {
     /** More voters would slow every write, and a recovery election waits for all of them. */
     public static final int MAX_VOTERS = 3;
 
@@ -43,38 +34,6 @@ public record GroupInfo(
      */
     public record Rescue(int number, List<String> survivors) {
         public static final Rescue NONE = new Rescue(0, List.of());
-    }
-
-    /**
-     * Where a child of a split began. Its log goes on from the seal, which is the last entry that changed its parent's shards.
-     *
-     * @param voters its first voters
-     */
-    public record Origin(UUID parent, int parentFirstShard, long sealTerm, long sealIndex, List<String> voters) {}
-
-    /** A group that is no child of a split, and is not to split. */
-    public GroupInfo(
-            UUID id,
-            int firstShard,
-            int shardCount,
-            List<String> members,
-            List<String> target,
-            List<String> abandoned,
-            Learners learners,
-            boolean started,
-            Rescue rescue) {
-        this(
-                id,
-                firstShard,
-                shardCount,
-                members,
-                target,
-                abandoned,
-                learners,
-                started,
-                rescue,
-                List.of(),
-                Optional.empty());
     }
 
     /** A started group. */
@@ -140,17 +99,7 @@ public record GroupInfo(
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
         return new GroupInfo(
-                id,
-                firstShard,
-                shardCount,
-                nodes,
-                nodes,
-                List.of(),
-                learners.promoted(nodes),
-                true,
-                rescue,
-                splitAt,
-                origin);
+                id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue);
     }
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
@@ -164,9 +113,7 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(rescue.number() + 1, survivors),
-                splitAt,
-                origin);
+                new Rescue(rescue.number() + 1, survivors));
     }
 
     public GroupInfo movingTo(List<String> nodes) {
@@ -174,61 +121,10 @@ public record GroupInfo(
                 .filter(node -> !members.contains(node) && !nodes.contains(node))
                 .toList();
         return new GroupInfo(
-                id,
-                firstShard,
-                shardCount,
-                members,
-                nodes,
-                left,
-                learners.promoting(nodes),
-                started,
-                rescue,
-                splitAt,
-                origin);
+                id, firstShard, shardCount, members, nodes, left, learners.promoting(nodes), started, rescue);
     }
 
     public GroupInfo withLearners(Learners changed) {
-        return new GroupInfo(
-                id, firstShard, shardCount, members, target, abandoned, changed, started, rescue, splitAt, origin);
-    }
-
-    public boolean splitting() {
-        return !splitAt.isEmpty();
-    }
-
-    public GroupInfo splittingAt(List<Integer> shards) {
-        assert shards.stream().allMatch(shard -> holds(shard) && shard > firstShard)
-                && shards.equals(shards.stream().sorted().distinct().toList());
-        return new GroupInfo(
-                id, firstShard, shardCount, members, target, abandoned, learners, started, rescue, shards, origin);
-    }
-
-    /**
-     * The groups that take this one's place, once it is sealed at this entry. They are at rest on its members, whatever move was
-     * under way, and the lead goes round.
-     */
-    public List<GroupInfo> children(long sealTerm, long sealIndex, RandomGenerator random) {
-        Optional<Origin> born = Optional.of(new Origin(id, firstShard, sealTerm, sealIndex, members));
-        Learners filled = learners.movingTo(learners.members());
-        List<GroupInfo> children = new ArrayList<>();
-        for (int child = 0; child <= splitAt.size(); child++) {
-            int from = child == 0 ? firstShard : splitAt.get(child - 1);
-            int to = child == splitAt.size() ? firstShard + shardCount : splitAt.get(child);
-            List<String> voters = new ArrayList<>(members);
-            Collections.rotate(voters, -child);
-            children.add(new GroupInfo(
-                    new UUID(random.nextLong(), random.nextLong()),
-                    from,
-                    to - from,
-                    List.copyOf(voters),
-                    List.copyOf(voters),
-                    List.of(),
-                    filled,
-                    true,
-                    Rescue.NONE,
-                    List.of(),
-                    born));
-        }
-        return List.copyOf(children);
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, changed, started, rescue);
     }
 }

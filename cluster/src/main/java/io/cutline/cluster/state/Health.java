@@ -1,12 +1,9 @@
 package io.cutline.cluster.state;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 
 /**
  * How the cluster was at some time after it was asked.
@@ -24,26 +21,6 @@ public record Health(
         Optional<String> metadataLeader,
         List<Replica> replicas,
         List<String> problems) {
-    /** How many documents each index has. One that has a shard without a leader is left out. */
-    public Map<String, Long> documents() {
-        Map<String, Long> documents = new TreeMap<>();
-        replicas.stream()
-                .filter(Replica::leader)
-                .collect(Collectors.groupingBy(Replica::index))
-                .forEach((name, leaders) -> {
-                    if (state.index(name)
-                            .filter(index -> leaders.size() >= index.settings().shards())
-                            .isPresent()) {
-                        documents.put(
-                                name,
-                                leaders.stream()
-                                        .mapToLong(replica -> replica.docs().orElse(0))
-                                        .sum());
-                    }
-                });
-        return documents;
-    }
-
     /** From best to worst. */
     public enum Status {
         /** Every replica is there, trusted and caught up. */

@@ -1,13 +1,7 @@
 package io.cutline.cluster.state;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.wire.Added;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -18,7 +12,6 @@ import org.apache.lucene.util.StringHelper;
  * @param uuid new each time that the name is created
  * @param epoch rises when an operator accepts a loss of writes, after which sequence numbers may be used again
  * @param open false until every group has elected a leader. Only an open index takes writes
- * @param aliases its other names, each with whether this index takes the writes to it even if other indices share it
  */
 public record IndexInfo(
         String name,
@@ -27,25 +20,7 @@ public record IndexInfo(
         boolean open,
         IndexSettings settings,
         Mapping mapping,
-        List<GroupInfo> groups,
-        @Added(tag = 1) Map<String, Boolean> aliases) {
-    public static final int MAX_ALIASES = 1000;
-
-    public IndexInfo {
-        aliases = aliases.isEmpty() ? Map.of() : Collections.unmodifiableMap(new TreeMap<>(aliases));
-    }
-
-    public IndexInfo(
-            String name,
-            UUID uuid,
-            int epoch,
-            boolean open,
-            IndexSettings settings,
-            Mapping mapping,
-            List<GroupInfo> groups) {
-        this(name, uuid, epoch, open, settings, mapping, groups, Map.of());
-    }
-
+        List<GroupInfo> groups) {
     /** The shard that holds a document. This is part of the format on disk. */
     public static int shardOf(String id, int shards) {
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
@@ -56,24 +31,20 @@ public record IndexInfo(
     }
 
     public IndexInfo withMapping(Mapping newer) {
-        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups, aliases);
+        return new IndexInfo(name, uuid, epoch, open, settings, newer, groups);
     }
 
     public IndexInfo withSettings(IndexSettings newer) {
-        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups, aliases);
+        return new IndexInfo(name, uuid, epoch, open, newer, mapping, groups);
     }
 
     public IndexInfo withGroups(List<GroupInfo> changed) {
         return new IndexInfo(
-                name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed, aliases);
+                name, uuid, epoch, changed.stream().allMatch(GroupInfo::started), settings, mapping, changed);
     }
 
     public IndexInfo inNextEpoch() {
-        return new IndexInfo(name, uuid, epoch + 1, open, settings, mapping, groups, aliases);
-    }
-
-    public IndexInfo withAliases(Map<String, Boolean> changed) {
-        return new IndexInfo(name, uuid, epoch, open, settings, mapping, groups, changed);
+        return new IndexInfo(name, uuid, epoch + 1, open, settings, mapping, groups);
     }
 
     public List<GroupInfo> groupsOn(String node) {
@@ -95,32 +66,5 @@ public record IndexInfo(
             }
         }
         throw new IllegalArgumentException("index %s has no shard %d".formatted(name, shard));
-    }
-
-    /** How many groups there will be when the splits under way have ended. */
-    public int plannedGroups() {
-        return groups.stream().mapToInt(group -> 1 + group.splitAt().size()).sum();
-    }
-
-    /** The groups that now hold the shards of one that may have split since. */
-    public List<GroupInfo> successorsOf(GroupInfo old) {
-        List<GroupInfo> successors = new ArrayList<>();
-        for (int shard = old.firstShard();
-                old.holds(shard);
-                shard = successors.getLast().firstShard() + successors.getLast().shardCount()) {
-            successors.add(groupOf(shard));
-        }
-        return successors;
-    }
-
-    /** Fails with BAD_REQUEST if this value of {@code number_of_groups} is fewer than there are. */
-    public void requireNoMerge(int wanted) {
-        if (wanted != IndexSettings.AUTO && wanted < plannedGroups()) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    "number_of_groups can only be raised, since groups never merge. Index [",
-                    name,
-                    "] has ",
-                    plannedGroups());
-        }
     }
 }

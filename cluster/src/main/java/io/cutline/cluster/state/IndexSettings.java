@@ -3,7 +3,7 @@ package io.cutline.cluster.state;
 import io.cutline.core.ErrorCode;
 
 /**
- * What an index is created with. Only {@code replicas} and {@code groups} can change.
+ * What an index is created with. Only {@code replicas} can change.
  *
  * @param groups how many Raft groups the shards share, or {@link #AUTO}
  */
@@ -28,10 +28,6 @@ public record IndexSettings(int shards, int replicas, int maxTermsCount, int gro
 
     public IndexSettings withReplicas(int changed) {
         return new IndexSettings(shards, changed, maxTermsCount, groups);
-    }
-
-    public IndexSettings withGroups(int changed) {
-        return new IndexSettings(shards, replicas, maxTermsCount, changed);
     }
 
     /** How many of a group's replicas should vote. The rest are {@link Learners}. */

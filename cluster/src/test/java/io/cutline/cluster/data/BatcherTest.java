@@ -39,22 +39,6 @@ class BatcherTest {
     }
 
     @Test
-    void spacingHoldsBackWritersThatOverlapAndNoOthers() {
-        var spaced = new Batcher<String, String>(
-                sim.start("m"), Duration.ofMillis(20), () -> Duration.ofMillis(200), items -> {
-                    sent.add(items);
-                    var answer = new CompletableFuture<List<String>>();
-                    sim.node("m").orElseThrow().schedule(Duration.ofMillis(10), () -> answer.complete(items));
-                    return answer;
-                });
-        for (int millis : new int[] {15, 15, 5, 60, 60, 100, 60, 500, 15, 15}) {
-            spaced.add("x", 1);
-            sim.run(Duration.ofMillis(millis));
-        }
-        assertThat(sent).map(List::size).containsExactly(1, 1, 1, 3, 2, 1, 1);
-    }
-
-    @Test
     void aBatchThatIsNeverAnsweredHoldsUpTheNextOnlyBrieflyAndAFullOneNotAtAll() {
         batcher.add("a", 1);
         batcher.add("b", 1);

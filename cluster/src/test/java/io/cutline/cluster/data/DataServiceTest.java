@@ -18,7 +18,6 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -65,8 +64,8 @@ class DataServiceTest {
                 RatisHost raft = new RatisHost(
                         transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
                 LuceneShardStore store = new LuceneShardStore(System::nanoTime);
-                DataService data =
-                        new DataService(transport, catalog, raft, store, new Headroom(folder), InstantSource.system());
+                DataService data = new DataService(
+                        transport, catalog, raft, store, new WriteAdmission(folder), InstantSource.system());
                 GroupReplica _ = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
             await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));
             assertThat(data.shard(INDEX.uuid(), 0, 0)).isPresent();
@@ -99,7 +98,7 @@ class DataServiceTest {
                         catalog,
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
-                        new Headroom(folder),
+                        new WriteAdmission(folder),
                         InstantSource.system());
                 GroupReplica first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
                 GroupReplica second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {
@@ -123,11 +122,6 @@ class DataServiceTest {
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {
-        @Override
-        public Dictionaries dictionaries() {
-            throw new UnsupportedOperationException();
-        }
-
         @Override
         public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) {
             ListShard shard = new ListShard();

@@ -89,7 +89,7 @@ class GroupCopyTest {
     @Test
     void aWriteTurnedAwayByAHandOverThatFailsIsTakenWhenItComesAgain() throws IOException {
         GroupLeader leader = new GroupLeader(
-                new RefusingOnce(), machine, timeline, new Headroom(folder), scheduler, InstantSource.system());
+                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());
         GroupCalls.Request request = new GroupCalls.Request(
                 GROUP.id(),
                 1,

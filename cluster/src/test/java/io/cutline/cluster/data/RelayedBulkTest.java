@@ -50,8 +50,6 @@ class RelayedBulkTest {
             Mapping.EMPTY,
             IntStream.range(0, 480).mapToObj(this::group).toList());
 
-    private int mostReplyMillis;
-
     private GroupInfo group(int shard) {
         List<String> members = nodes.subList(2 * shard + 1, 2 * shard + 4);
         return new GroupInfo(new UUID(1, shard), shard, 1, members, members);
@@ -84,11 +82,8 @@ class RelayedBulkTest {
                         .getFirst()
                         .writes()
                         .size();
-                var done =
-                        new GroupCalls.Reply.Done(new GroupCalls.Result.Written(Collections.nCopies(writes, DONE)), 0);
-                var reply = new CompletableFuture<GroupCalls.Reply>();
-                node.schedule(Duration.ofMillis(sim.random().nextInt(mostReplyMillis + 1)), () -> reply.complete(done));
-                return reply;
+                return CompletableFuture.completedFuture(
+                        new GroupCalls.Reply.Done(new GroupCalls.Result.Written(Collections.nCopies(writes, DONE)), 0));
             });
         }
     }
@@ -158,19 +153,6 @@ class RelayedBulkTest {
         bulk("n000", 500, _ -> true);
         sim.run(Duration.ofSeconds(2));
         assertThat(polls).hasValueBetween(1, 300);
-    }
-
-    @Test
-    void aBulkWhoseGroupsAnswerOneByOneCausesFewPollsAndFewCallsForTheRest() {
-        assertWritten(bulk("n000", 5000, _ -> true), Duration.ofSeconds(1));
-        mostReplyMillis = 300;
-        sim.takeCallCounts();
-        assertWritten(bulk("n000", 500, _ -> true), Duration.ofMillis(700));
-        sim.run(Duration.ofSeconds(3));
-        Map<String, Long> calls = sim.takeCallCounts();
-
-        assertThat(calls).doesNotContainKey(GroupCalls.STATUS.name());
-        assertThat(calls.get("relay.carry.rest")).isLessThan(calls.get("relay.carry"));
     }
 
     /** The first and the second relay on the way to n551 and its row. */

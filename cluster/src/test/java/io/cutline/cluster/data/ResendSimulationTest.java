@@ -12,7 +12,6 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
@@ -222,7 +221,7 @@ class ResendSimulationTest {
                     // A new node knows no leader, so it may well ask a deposed one.
 
                     readsOfAcknowledged.add(
-                            documentsOn(sim.start("reader of " + id)).get(index, id, _ -> {}));
+                            documentsOn(sim.start("reader of " + id)).get(index, id));
                 }
             });
         }
@@ -266,7 +265,7 @@ class ResendSimulationTest {
             unchecked(() -> {
                 SimNode node = sim.start(name);
                 Path data = Files.createDirectories(folder.resolve(seed + name));
-                Timeline timeline = new Timeline(node, () -> seed % 4 == 0 ? Timings.SMALL_NODES : Timings.DEFAULT);
+                Timeline timeline = new Timeline(node);
                 GroupMachine machine = new GroupMachine(
                         data,
                         group,
@@ -277,7 +276,7 @@ class ResendSimulationTest {
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(
-                        led, machine, timeline, new Headroom(data), node, InstantSource.fixed(Instant.EPOCH));
+                        led, machine, timeline, new WriteAdmission(data), node, InstantSource.fixed(Instant.EPOCH));
                 documentsOn(node);
                 node.serve(GroupCalls.STATUS, (_, _) -> CompletableFuture.completedFuture(leader.leading()));
                 node.serve(GroupCalls.REQUEST, (_, request) -> leader.answer(request));

@@ -74,9 +74,4 @@ final class InstantLog implements RaftHost, RaftReplica {
 
     @Override
     public void close() {}
-
-    @Override
-    public void beginLog(UUID group, Path folder, Machine.Position last, List<String> voters) {
-        throw new AssertionError("the metadata does not split");
-    }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.Machine;
-import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -63,26 +62,6 @@ class LeaseSimulationTest {
         });
     }
 
-    /** A change of aliases waits for this. */
-    @Test
-    void onceAChangeHasSpreadToTheHoldersNoNodeWithALeaseLacksIt() {
-        Seeds.run(50, 200, seed -> {
-            World world = new World(seed);
-            for (int step = 0; step < 20; step++) {
-                world.fault();
-                world.changeAndSpread();
-                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(8000)));
-            }
-            world.heal();
-            world.log.elect("n0", "n1");
-            world.sim.run(Duration.ofSeconds(30));
-            long before = world.spreadVersion;
-            world.changeAndSpread();
-            world.sim.run(Duration.ofSeconds(1));
-            assertThat(world.spreadVersion).isGreaterThan(before);
-        });
-    }
-
     @Test
     void noNodeLosesItsLeaseToABrokenLinkOrAFailover() {
         Seeds.run(20, 200, seed -> {
@@ -113,7 +92,6 @@ class LeaseSimulationTest {
         final Simulation sim;
         final ModelLog<byte[]> log;
         final Set<UUID> finished = new HashSet<>();
-        long spreadVersion;
         private final Map<String, MetadataClient> clients = new TreeMap<>();
         /** By node. Each index has one group, whose id is the index's. */
         private final Map<String, Set<UUID>> closed = new HashMap<>();
@@ -184,9 +162,6 @@ class LeaseSimulationTest {
                 if (known.isPresent() && finished.contains(known.get().uuid()) && isLeased(node)) {
                     throw new AssertionError(node + " can answer from a deleted index");
                 }
-                if (clients.get(node).state().version() < spreadVersion && isLeased(node)) {
-                    throw new AssertionError(node + " can answer from before a change that has spread");
-                }
             }
             for (UUID index : finished) {
                 if (HOLDERS.stream()
@@ -210,17 +185,6 @@ class LeaseSimulationTest {
 
         void createOrDelete() {
             clients.get(any(NODES)).submit(agreed().index("a").isPresent() ? new Command.DeleteIndex("a") : creation());
-        }
-
-        void changeAndSpread() {
-            MetadataClient client = clients.get(any(NODES));
-            client.submit(
-                            agreed().index("a").isPresent()
-                                    ? new Command.ChangeAliases(
-                                            List.of(new AliasChange(AliasChange.Kind.ADD, "a", "alias" + ++created)))
-                                    : creation())
-                    .thenAccept(version -> client.spreadToHolders(version)
-                            .thenRun(() -> spreadVersion = Math.max(spreadVersion, version)));
         }
 
         private Command creation() {

@@ -86,9 +86,4 @@ final class ModelHost implements RaftHost, RaftReplica {
 
     @Override
     public void close() {}
-
-    @Override
-    public void beginLog(UUID group, Path folder, Machine.Position last, List<String> voters) {
-        throw new AssertionError("the metadata does not split");
-    }
 }

@@ -2,7 +2,6 @@ package io.cutline.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.meta.Command;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupChange;
 import io.cutline.cluster.state.GroupInfo;
@@ -20,7 +19,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -97,98 +95,13 @@ class PlacementPlannerTest {
     @ParameterizedTest
     @CsvSource({
         "6, 4, 480, 6", "6, 1, 480, 6", "3, 8, 480, 5", "6, 4, 4, 4", "30, 16, 30, 30",
-        "64, 1, 480, 14", "64, 2, 480, 28", "64, 1, 8, 8", "12, 1, 480, 8", "1000, 1, 480, 222"
+        "64, 1, 480, 21", "64, 2, 480, 42", "64, 1, 8, 8", "12, 1, 480, 8", "1000, 1, 480, 333"
     })
     void autoUsesEveryNodeButGivesNoneMoreGroupsThanItCanRun(int nodes, int cores, int shards, int groups) {
         World world = new World(new SplittableRandom(seed), 0);
         IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(cores, true, true))));
-        assertThat(InitialPlacement.usefulGroups(world.state, new IndexSettings(shards, 2, 1)))
-                .isEqualTo(groups);
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "6, 4, 480, 6, 6, 6",
-        "6, 4, 64, 2, 2, 6",
-        "64, 1, 480, 14, 14, 14",
-        "64, 1, 64, 2, 14, 14",
-        "30, 16, 30, 1, 10, 30",
-        "300, 1, 480, 11, 66, 66"
-    })
-    void anIndexGetsItsGroupsOnlyAsItGrows(int nodes, int cores, int shards, int atFirst, int light, int atLast) {
-        World world = new World(new SplittableRandom(seed), 0);
-        IntStream.range(0, nodes).forEach(i -> world.put(node("n" + i, new NodeTraits(cores, true, true))));
-        assertThat(world.grow(new IndexSettings(shards, 2, 1), 1).groups()).hasSize(atFirst);
-
-        assertThat(world.split(2).groups()).hasSize(light);
-
-        List<GroupInfo> groups = world.split(50).groups();
-        assertThat(groups)
-                .as("seed %d", seed)
-                .hasSize(atLast)
-                .allMatch(group -> Math.abs(group.shardCount() - shards / atLast) <= 1);
-        assertThat(world.gap(NodeCounts.replicas(groups.stream())))
-                .as("seed %d", seed)
-                .isLessThanOrEqualTo(1);
-        assertThat(nodesOutsideSets(groups)).as("seed %d", seed).isZero();
-    }
-
-    @Test
-    void anIndexMadeOnThreeNodesGetsExactlyTheGroupsAskedForOnSetsThatSpanZones() {
-        for (long history = seed; history < seed + 30; history++) {
-            SplittableRandom random = new SplittableRandom(history);
-            World world = new World(random, 0);
-            IntConsumer add = i -> world.put(new NodeInfo("n" + i, "", "", "", "z" + i % 3, true, false));
-            IntStream.range(0, 3).forEach(add);
-            int shards = random.nextInt(1, 200);
-            world.grow(new IndexSettings(shards, 2, 1, 1), 1);
-            IntStream.range(3, 3 * random.nextInt(1, 40)).forEach(add);
-            int wanted = random.nextInt(1, shards + 1);
-            world.state = new Command.SetGroups("grown", wanted).applyTo(world.state);
-
-            List<GroupInfo> groups = world.split(1).groups();
-            String story = "seed " + history;
-            assertThat(groups)
-                    .as(story)
-                    .hasSize(wanted)
-                    .allMatch(group -> group.members().stream()
-                                    .map(world.state::zoneOf)
-                                    .distinct()
-                                    .count()
-                            == 3)
-                    .allMatch(group -> Math.abs(group.shardCount() - shards / wanted) <= 1);
-            assertThat(groups.stream()
-                            .flatMapToInt(group ->
-                                    IntStream.range(group.firstShard(), group.firstShard() + group.shardCount()))
-                            .toArray())
-                    .as(story)
-                    .isEqualTo(IntStream.range(0, shards).toArray());
-            assertThat(world.gap(NodeCounts.replicas(groups.stream())))
-                    .as(story)
-                    .isLessThanOrEqualTo(1);
-            assertThat(nodesOutsideSets(groups)).as(story).isZero();
-        }
-    }
-
-    @Test
-    void amongSmallNodesAnIndexOfManyGroupsLeavesOutTheSetsOfOthersAndStaysSo() {
-        World world = new World(new SplittableRandom(seed), 0);
-        IntStream.range(0, 93).forEach(i -> world.put(node("n" + i, new NodeTraits(1, true, true))));
-        for (int groups : new int[] {7, 48}) {
-            IndexSettings settings = new IndexSettings(groups, 2, 1, groups);
-            List<GroupInfo> placed = InitialPlacement.groups(world.state, settings, world.random).stream()
-                    .map(group -> new GroupInfo(group.id(), group.firstShard(), 1, group.members(), group.members()))
-                    .toList();
-            world.state = world.state.withIndex(
-                    new IndexInfo("i" + groups, new UUID(0, groups), 0, true, settings, Mapping.EMPTY, placed));
-        }
-        NodeCounts indices = NodeCounts.of(world.state.indices().values().stream()
-                .flatMap(index -> index.groups().stream()
-                        .flatMap(group -> group.members().stream())
-                        .distinct()));
-        assertThat(world.state.nodes().keySet()).allMatch(node -> indices.get(node) == 1);
-        assertThat(PlacementPlanner.plan(world.state, Set.of(), world.random))
-                .noneMatch(change -> change.to().shardCount() > 0);
+        assertThat(InitialPlacement.groups(world.state, new IndexSettings(shards, 2, 1), world.random))
+                .hasSize(groups);
     }
 
     private static NodeInfo node(String name, NodeTraits traits) {
@@ -409,41 +322,8 @@ class PlacementPlannerTest {
                         false,
                         settings,
                         Mapping.EMPTY,
-                        // As if it had grown large already.
-                        InitialPlacement.groups(
-                                state, settings.withGroups(InitialPlacement.usefulGroups(state, settings)), random)));
+                        InitialPlacement.groups(state, settings, random)));
             }
-        }
-
-        /** A new index, whose groups all have so much demand. */
-        IndexInfo grow(IndexSettings settings, int demand) {
-            state = state.withIndex(new IndexInfo(
-                    "grown",
-                    new UUID(0, 1),
-                    0,
-                    false,
-                    settings,
-                    Mapping.EMPTY,
-                    InitialPlacement.groups(state, settings, random)));
-            return split(demand);
-        }
-
-        /** Every leader proposes from the same state, as they would at once. */
-        IndexInfo split(int demand) {
-            for (ClusterState seen = null; !state.equals(seen); ) {
-                settle();
-                seen = state;
-                IndexInfo index = seen.requireIndex("grown");
-                for (GroupInfo group : index.groups()) {
-                    List<Integer> shards = SplitPlanner.plan(seen, index, group, demand);
-                    state = shards.isEmpty() ? state : new Command.BeginSplit(group, shards).applyTo(state);
-                }
-                for (GroupInfo group :
-                        state.dataGroups().filter(GroupInfo::splitting).toList()) {
-                    state = new Command.FinishSplit(group, group.children(1, 1, random)).applyTo(state);
-                }
-            }
-            return state.requireIndex("grown");
         }
 
         void setReplicas(IndexInfo index, int replicas) {

@@ -2,11 +2,9 @@ package io.cutline.cluster.raft;
 
 import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -95,32 +93,6 @@ class HalfChangedTest {
             group.write(1, 0);
             group.stop("d");
             group.assertWhole();
-        }
-    }
-
-    /** Ratis closes itself when such a voter is due to stand, and is started again only at the next upkeep. */
-    @Test
-    void theVoterOnItsWayOutSurvivesBeingAskedForReportsAsItsTimerRunsOut() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c", "d")) {
-            group.assertWhole();
-            TestGroup.Node leader = group.leader("a");
-            RatisReplica leaving = (RatisReplica) group.node("d").replica;
-            RatisRun first = leaving.running();
-            group.beforeAppendTo = (node, entries) -> {
-                if (!node.equals("b") && holdsAChange(entries)) {
-                    group.cut(node, "a");
-                }
-            };
-            leader.replica.changeMembers(THREE);
-            eventually().until(() -> isChanging(group, "d"));
-            group.isolate("d");
-
-            eventually().pollInterval(Duration.ofMillis(1)).until(() -> {
-                leaving.inbox().report().exceptionally(_ -> null).join();
-                return leaving.role() == RaftReplica.Role.FAILED || !first.equals(leaving.running());
-            });
-            assertThat(leaving.role()).isNotEqualTo(RaftReplica.Role.FAILED);
-            assertThat(leaving.inbox().report().join().logPosition().eligible()).isFalse();
         }
     }
 

@@ -1,8 +1,7 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.rpc.Rpc;
-import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.rpc.Transport;
+import io.cutline.simulation.SimNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,8 +112,7 @@ final class ModelRaft implements LogView {
     private static final long ELECTION_NANOS = 1_000_000_000;
     private static final int BATCH = 3;
 
-    private final Transport node;
-    private final Scheduler scheduler;
+    private final SimNode node;
     private final Disk disk;
     private final Voters firstVoters;
     private final RandomGenerator random;
@@ -140,16 +138,14 @@ final class ModelRaft implements LogView {
         long contactNanos;
     }
 
-    <N extends Transport & Scheduler> ModelRaft(
-            N node, Disk disk, List<String> members, RandomGenerator random, Bug bug, Owner owner) {
+    ModelRaft(SimNode node, Disk disk, List<String> members, RandomGenerator random, Bug bug, Owner owner) {
         this.node = node;
-        scheduler = node;
         this.disk = disk;
         this.random = random;
         this.bug = bug;
         this.owner = owner;
         firstVoters = new Voters(members.contains(node.self()) ? members : List.of(), List.of());
-        standAtNanos = scheduler.nanoTime();
+        standAtNanos = node.nanoTime();
         // Safety must not rest on a leader resigning promptly.
         patienceNanos = random.nextLong(2, 12) * ELECTION_NANOS;
         gate = new RecoveryGate(node.self(), false, this, random::nextLong);
@@ -165,10 +161,11 @@ final class ModelRaft implements LogView {
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
         node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
         node.serve(RecoveryElection.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
-        recoveryElection = new RecoveryElection(GROUP, node, node, this, gate, admissions);
         node.serve(
                 RecoveryElection.PROMISE,
-                (_, claim) -> CompletableFuture.completedFuture(recoveryElection.answer(claim)));
+                (_, claim) -> CompletableFuture.completedFuture(
+                        new RecoveryElection.Answer(gate.promise(claim.term(), claim.last()))));
+        recoveryElection = new RecoveryElection(GROUP, node, node, this, gate, admissions);
         expectMembers(members);
         if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ELECTION_BY_A_MAJORITY) {
             recoveryElection.trustVoters();
@@ -198,10 +195,6 @@ final class ModelRaft implements LogView {
                 || (bug == Bug.LEARNER_TRUSTED_AT_ONCE && owner.learners().contains(node.self()));
     }
 
-    void trustAsFirst() {
-        gate.trustAsFirst();
-    }
-
     void expectMembers(List<String> members) {
         recoveryElection.expect(members, owner.target());
     }
@@ -221,7 +214,7 @@ final class ModelRaft implements LogView {
     private void tick() {
         if (leads()) {
             lead();
-        } else if (scheduler.nanoTime() - standAtNanos >= 0) {
+        } else if (node.nanoTime() - standAtNanos >= 0) {
             leader = Optional.empty();
             if (!configuration().isEligible(node.self())) {
                 return;
@@ -296,7 +289,7 @@ final class ModelRaft implements LogView {
     }
 
     private void lead() {
-        if (!hasQuorum(progress -> scheduler.nanoTime() - progress.contactNanos < patienceNanos)) {
+        if (!hasQuorum(progress -> node.nanoTime() - progress.contactNanos < patienceNanos)) {
             resign();
         } else if (mayLead()) {
             if (hasQuorum(_ -> false)) {
@@ -310,11 +303,8 @@ final class ModelRaft implements LogView {
         }
     }
 
-    /** As {@link LearnerFeed} does, which starts only once the leader has committed an entry of its own term. */
+    /** As {@link LearnerFeed} does. */
     private void feedLearners() {
-        if (at(commit).term() != disk.term) {
-            return;
-        }
         List<String> wanted = owner.learners().stream()
                 .filter(name -> !name.equals(node.self()) && !followers.containsKey(name))
                 .toList();
@@ -363,7 +353,7 @@ final class ModelRaft implements LogView {
         Progress progress = new Progress();
         progress.trailing = new ReconfigurationLimit(peer, configuration());
         progress.next = disk.log.size();
-        progress.contactNanos = scheduler.nanoTime();
+        progress.contactNanos = node.nanoTime();
         return progress;
     }
 
@@ -398,7 +388,7 @@ final class ModelRaft implements LogView {
                 admissions.refused(peer, term, reply.refusal().get());
                 return;
             }
-            progress.contactNanos = scheduler.nanoTime();
+            progress.contactNanos = node.nanoTime();
             progress.next = reply.agreed() ? to : from / 2;
             if (reply.agreed()) {
                 progress.match = Math.max(progress.match, to - 1);
@@ -478,7 +468,7 @@ final class ModelRaft implements LogView {
     }
 
     private void postponeElection() {
-        standAtNanos = scheduler.nanoTime() + random.nextLong(ELECTION_NANOS, 2 * ELECTION_NANOS);
+        standAtNanos = node.nanoTime() + random.nextLong(ELECTION_NANOS, 2 * ELECTION_NANOS);
     }
 
     Voters configuration() {

@@ -2,7 +2,6 @@ package io.cutline.cluster.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cutline.cluster.state.Timings;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
 import java.time.Duration;
@@ -21,13 +20,12 @@ class TermChecksTest {
 
     private final Simulation sim = new Simulation(1);
     private final Map<String, Long> terms = new HashMap<>();
-    private Timings timings = Timings.DEFAULT;
     private final TermChecks checks = start("a");
 
     private TermChecks start(String name) {
         SimNode node = sim.start(name);
         terms.put(name, 5L);
-        return new TermChecks(node, node, _ -> OptionalLong.of(terms.get(name)), () -> timings);
+        return new TermChecks(node, node, _ -> OptionalLong.of(terms.get(name)));
     }
 
     private boolean confirm(Voters voters) {
@@ -42,30 +40,6 @@ class TermChecksTest {
         start("c");
         sim.node("c").orElseThrow().pause();
         assertThat(confirm(THREE)).isTrue();
-    }
-
-    @Test
-    void amongSmallNodesOneFollowerIsAskedAndTheOtherOnceThatFailsToAgree() {
-        timings = Timings.SMALL_NODES;
-        start("b");
-        start("c");
-        assertThat(confirm(THREE)).isTrue();
-        sim.run(Duration.ofSeconds(1));
-        assertThat(sim.takeCallCounts()).containsEntry(TermChecks.TERMS.name(), 1L);
-
-        sim.node("c").orElseThrow().pause();
-        assertThat(confirmInTime()).isCompletedWithValue(true);
-        sim.node("c").orElseThrow().resume();
-        terms.put("b", 6L);
-        assertThat(confirmInTime()).isCompletedWithValue(true);
-        terms.put("c", 6L);
-        assertThat(confirmInTime()).isCompletedWithValue(false);
-    }
-
-    private CompletableFuture<Boolean> confirmInTime() {
-        CompletableFuture<Boolean> result = checks.confirm(new UUID(0, 0), 5, THREE);
-        sim.run(Duration.ofMillis(100));
-        return result;
     }
 
     @Test

@@ -6,9 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.core.CutlineException;
-import io.cutline.core.memory.ChildPool;
-import io.cutline.core.memory.MemoryPool;
-import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
@@ -63,7 +60,6 @@ final class TestGroup implements AutoCloseable {
         final ThreadScheduler scheduler;
         final PeerHealth health;
         final RatisHost host;
-        final ChildPool memory = MemoryPool.alone(MemoryUse.LOGS, Long.MAX_VALUE);
         final List<Throwable> failures = new CopyOnWriteArrayList<>();
 
         volatile ListMachine machine;
@@ -73,7 +69,7 @@ final class TestGroup implements AutoCloseable {
             network = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
             scheduler = new ThreadScheduler(name);
             health = new PeerHealth(this, scheduler);
-            host = new RatisHost(this, scheduler, health, settings, memory);
+            host = new RatisHost(this, scheduler, health, settings);
         }
 
         @Override

@@ -1,33 +1,16 @@
 package io.cutline.core.access;
 
-import com.google.common.collect.ImmutableMap;
 import io.cutline.core.ErrorCode;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
  * Whoever sent a request or opened a session.
  *
  * @param rights asked at each check, so that a change reaches connections that are open
- * @param limits likewise. Of each resource, the strictest among the caller's roles
  */
-public record Caller(String name, Supplier<Rights> rights, Supplier<Map<Limit.Resource, Limit>> limits, Audit audit) {
+public record Caller(String name, Supplier<Rights> rights) {
     /** The node itself, and every client of a cluster without security. */
     public static final Caller UNRESTRICTED = new Caller("cutline", () -> Rights.ALL);
-
-    /** One without limits, whom nobody audits. */
-    public Caller(String name, Supplier<Rights> rights) {
-        this(name, rights, Map::of, Audit.NONE);
-    }
-
-    public Caller auditedBy(Audit other) {
-        return new Caller(name, rights, limits, other);
-    }
-
-    public Optional<Limit> limit(Limit.Resource resource) {
-        return Optional.ofNullable(limits.get().get(resource));
-    }
 
     public boolean may(Right right, String index) {
         return rights.get().allow(right, index);
@@ -38,15 +21,10 @@ public record Caller(String name, Supplier<Rights> rights, Supplier<Map<Limit.Re
         return may(Right.ADMIN, Rights.EVERY_INDEX);
     }
 
-    /** Throws FORBIDDEN, whether or not the index exists, and puts that on record. */
+    /** Throws FORBIDDEN, whether or not the index exists. */
     public void require(Right right, String index) {
         if (!may(right, index)) {
-            auditDenial(right, index);
             throw ErrorCode.FORBIDDEN.error("user [", name, "] lacks the ", right.label(), " right on [", index, "]");
         }
-    }
-
-    public void auditDenial(Right right, String index) {
-        audit.log(Audit.Event.DENIED, ImmutableMap.of("right", right.label(), "index", index));
     }
 }

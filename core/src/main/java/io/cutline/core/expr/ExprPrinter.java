@@ -1,6 +1,5 @@
 package io.cutline.core.expr;
 
-import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.TextFormat;
 import java.util.List;
@@ -38,9 +37,6 @@ public final class ExprPrinter {
         if (value == null || type == Type.BOOLEAN) {
             return String.valueOf(value).toUpperCase(Locale.ROOT);
         }
-        if (value instanceof SqlArray array && array.size() > MAX_LIST_ITEMS) {
-            return "an array of " + array.size();
-        }
         String text = TextFormat.format(type, value);
         return type.isNumber() ? text : "'" + text.replace("'", "''") + "'";
     }
@@ -62,9 +58,6 @@ public final class ExprPrinter {
                         + operand(call.arg(1), call)
                         + (args.size() > 2 ? " IN ZONE " + text(call.arg(2)) : "");
             case CASE -> branches(args);
-            case ANY ->
-                operand(call.arg(0), call) + " " + ((Expr.Literal) call.arg(2)).value() + " ANY (" + text(call.arg(1))
-                        + ")";
             default ->
                 symbol(call.op())
                         .map(symbol -> args.stream()
@@ -117,8 +110,6 @@ public final class ExprPrinter {
                     case MODULO -> "%";
                     case BIT_AND -> "&";
                     case BIT_OR -> "|";
-                    case SHIFT_LEFT -> "<<";
-                    case SHIFT_RIGHT -> ">>";
                     case APPEND -> "||";
                     default -> null;
                 });

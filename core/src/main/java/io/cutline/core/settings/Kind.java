@@ -7,7 +7,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The type of a setting: how its values are written. Each is held as a long. */
-public sealed interface Kind {
+sealed interface Kind {
     Kind BYTES = new Size();
     Kind TIME = new Time();
     Kind FLAG = new Flag();

@@ -42,27 +42,12 @@ public enum NodeSetting {
             Kind.BYTES,
             "100mb",
             "How much a node sends and receives each second to rebuild or move replicas. 0 is no limit."),
-    SPLIT_DOCUMENTS(
-            Kind.count(1),
-            "200000",
-            "With `number_of_groups` at `auto`, a group with more documents splits, if there are nodes to use."),
-    SPLIT_WRITES(Kind.count(1), "200000", "So does a group that takes more writes than this within a minute."),
     PROJECTIONS(
             Kind.oneOf("auto", "on", "off", "random"),
             "auto",
             "For tests: `on` builds a projection for every scan that could use one, "
                     + "`off` none, and `random` also drops them at random."),
-    KEY_NUMBERS(
-            Kind.oneOf("auto", "on", "off", "random"),
-            "auto",
-            "For tests: `on` sends every join key that is a stored keyword as a number, "
-                    + "`off` none, and `random` also drops dictionaries and translations at random."),
     SLOW_QUERY(Kind.TIME, "1s", "A query that takes longer is written to the log."),
-    AUDIT(
-            Kind.oneOf("on", "statements", "off"),
-            "on",
-            "Whether to keep the [audit log](security.md#the-audit-log). `statements` adds every query to it."),
-    AUDIT_FILE_SIZE(Kind.BYTES, "16mb", "At this size a file of the audit log is rotated. Nine older ones are kept."),
     KEEP_RECENT_QUERIES(
             Kind.TIME, "24h", "How long a query and its constants may be kept to warm up on. 0s keeps none.");
 

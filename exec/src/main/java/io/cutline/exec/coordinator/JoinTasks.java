@@ -1,26 +1,20 @@
 package io.cutline.exec.coordinator;
 
-import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.wire.WireLevel;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.Exchange;
 import io.cutline.exec.exchange.RemoteWork;
 import io.cutline.exec.exchange.RemoteWork.Answer;
-import io.cutline.exec.keys.KeyField;
 import io.cutline.exec.operator.Branch;
 import io.cutline.exec.operator.Context;
-import io.cutline.exec.task.NumberedRows;
 import io.cutline.exec.task.Packed;
 import io.cutline.exec.task.Traffic;
-import io.cutline.plan.physical.Estimate;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.ShardCursor;
-import io.cutline.plan.physical.Step;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,12 +32,6 @@ import java.util.stream.Stream;
 final class JoinTasks {
     /** Each task sends its keys to every node that holds the other side. */
     private static final int MOST_TASKS = 16;
-    /** To test this many documents against a filter costs about as much as one key costs a coordinator. */
-    private static final int DOCUMENTS_PER_KEY = 32;
-
-    /** A task of a join that is divided by its input looks up this many times {@code cutline.task_rows} rows. */
-    private static final int LOOKUPS_PER_ROW = 10;
-
     /** The replies to one query may together take this share of its memory. */
     private static final int REPLY_SHARE = 3;
     /** An export may take any number of chunks. */
@@ -95,18 +83,10 @@ final class JoinTasks {
 
         @Override
         public CompletableFuture<JoinTask.Reply> send(String node, List<ShardCursor> cursors) {
-            var task = new JoinTask(query, from(cursors), mostBytes, numbering());
+            var task = new JoinTask(query, from(cursors), mostBytes);
             var call = coordinator.host().transport().call(node, JoinTask.RUN, task, TIMEOUT);
             call.thenAccept(reply -> reply.pages().ifPresent(_ -> stragglers.answered(name)));
-            var translated = call.thenCompose(reply -> reply.translated(node, coordinator.translator()));
-            translated.whenComplete((_, _) -> call.cancel(false));
-            return translated;
-        }
-
-        private Optional<KeyField> numbering() {
-            return join.partial().answer().steps().getLast() instanceof Step.Aggregate && !join.isResumable()
-                    ? numberingOf(join)
-                    : Optional.empty();
+            return call;
         }
 
         @Override
@@ -138,25 +118,7 @@ final class JoinTasks {
     Optional<PartitionedJoin> divide(PhysicalPlan physicalPlan, Pipeline pipeline) {
         return PartitionedJoin.of(
                         physicalPlan, pipeline, 2 * coordinator.settings().taskRows())
-                .filter(partitionedJoin -> count(partitionedJoin) > 1 && !isBetterWhole(partitionedJoin))
-                .or(() -> PartitionedJoin.byInput(physicalPlan, pipeline).filter(join -> count(join) > 1))
-                .filter(join -> WireLevel.canRead(coordinator.level(), PhysicalPlan.class, join.partial()));
-    }
-
-    /** Resumable tasks send filters, which cost by the other side's documents. The whole join can send numbers, which cost by the key. */
-    private boolean isBetterWhole(PartitionedJoin join) {
-        return join.isResumable()
-                && join.input().estimate().map(Estimate::documents).orElse(0.0) > DOCUMENTS_PER_KEY * join.rows()
-                && numberingOf(join).isPresent();
-    }
-
-    private Optional<KeyField> numberingOf(PartitionedJoin join) {
-        if (join.table() == PartitionedJoin.INPUT) {
-            return Optional.empty();
-        }
-        return new NumberedKeys(join.partial(), query, coordinator.settings().numbering(), coordinator.self())
-                .of(join.table())
-                .map(NumberedRows.Wanted::field);
+                .filter(partitionedJoin -> count(partitionedJoin) > 1);
     }
 
     /** For EXPLAIN. */
@@ -165,10 +127,8 @@ final class JoinTasks {
                         physicalPlan.tables().stream().map(PhysicalPlan.Table::pipeline),
                         Stream.of(physicalPlan.answer()))
                 .flatMap(pipeline -> divide(physicalPlan, pipeline).stream())
-                .map(partitionedJoin -> (partitionedJoin.table() == PartitionedJoin.INPUT
-                                ? "The scan of " + partitionedJoin.scan().index() + " and its joins"
-                                : "Stage " + (partitionedJoin.table() + 1) + " and its join")
-                        + " are divided among " + count(partitionedJoin) + " nodes")
+                .map(partitionedJoin -> "Stage " + (partitionedJoin.table() + 1) + " and its join are divided among "
+                        + count(partitionedJoin) + " nodes")
                 .toList();
     }
 
@@ -185,16 +145,6 @@ final class JoinTasks {
 
     private int count(PartitionedJoin partitionedJoin) {
         IndexInfo index = index(partitionedJoin);
-        if (partitionedJoin.table() == PartitionedJoin.INPUT) {
-            // Each task repeats the work on the tables, which pays only among more workers than one node should serve.
-            int workers = Math.min(index.groups().size(), holders(index).size());
-            double wanted = partitionedJoin.rows()
-                    / LOOKUPS_PER_ROW
-                    / (double) coordinator.settings().taskRows();
-            return workers <= coordinator.settings().branching().fanOut()
-                    ? 1
-                    : (int) Math.min(Math.min(MOST_TASKS, Math.ceil(Math.sqrt(workers))), Math.ceil(wanted));
-        }
         int most = Math.min(
                 MOST_TASKS, Math.min(index.settings().shards(), holders(index).size()));
         return (int)
@@ -280,42 +230,22 @@ final class JoinTasks {
         var stragglers = new Stragglers(count, coordinator.host().scheduler()::nanoTime);
         List<Assignment> tasks = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            boolean byInput = partitionedJoin.table() == PartitionedJoin.INPUT;
-            Pipeline.Shards range = byInput
-                    ? wholeGroups(index, i, count)
-                    : new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
-            // Where a range lies on several nodes, coordinators choose different ones, or the same few would run every
-            // task.
-            int home = byInput || holders.size() > 2 * count
-                    ? range.from() + index.shardOf(coordinator.self()) % (range.to() - range.from())
-                    : (range.from() + range.to()) / 2;
-            String node = index.groupOf(home).readers().stream()
+            Pipeline.Shards range = new Pipeline.Shards(shards * i / count, shards * (i + 1) / count);
+            String node = index.groupOf((range.from() + range.to()) / 2).readers().stream()
                     .filter(free::contains)
                     .findFirst()
                     .orElse(free.getFirst());
             free.remove(node);
             String standIn = holders.get((holders.indexOf(node) + 1) % holders.size());
-            String name = "Task " + (i + 1) + " of " + count + " of "
-                    + (byInput ? index.name() : "stage " + (partitionedJoin.table() + 1));
+            String name = "Task " + (i + 1) + " of " + count + " of stage " + (partitionedJoin.table() + 1);
             tasks.add(new Assignment(name, partitionedJoin, range, List.of(node, standIn), mostBytes, stragglers));
         }
         return tasks;
     }
 
-    /** Two tasks that shared a group would both send its worker all their keys. */
-    private static Pipeline.Shards wholeGroups(IndexInfo index, int task, int count) {
-        int[] starts = IntStream.concat(
-                        index.groups().stream().mapToInt(GroupInfo::firstShard),
-                        IntStream.of(index.settings().shards()))
-                .sorted()
-                .toArray();
-        int groups = index.groups().size();
-        return new Pipeline.Shards(starts[groups * task / count], starts[groups * (task + 1) / count]);
-    }
-
     private void note(Assignment assignment, Answer<JoinTask.Reply> chunk) {
         JoinTask.Reply reply = chunk.reply();
-        stats = stats.plus(reply.statsWithPages());
+        stats = stats.plus(reply.stats()).plus(new Execution.Stats(0, Map.of(), reply.bytes(), 0, 0, 0));
         List<String> tried = assignment.nodes.subList(0, assignment.nodes.indexOf(chunk.node()) + 1);
         assignment.movedChunks += tried.size() - 1;
         explain(assignment.name + ", on " + String.join(", then ", tried) + ":", reply.analysis());

@@ -2,20 +2,18 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.cpu.CpuScheduler;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Lets any thread stop a query, whether its own thread is computing or waiting. It uses no interrupt, which would close files. */
 final class QueryControl {
     private volatile CutlineException reason;
-    private final Queue<CompletableFuture<?>> watched = new ConcurrentLinkedQueue<>();
+    private volatile CompletableFuture<?> watched = new CompletableFuture<>();
 
     synchronized void cancel(CutlineException why) {
         if (reason == null) {
             reason = why;
-            watched.forEach(future -> future.completeExceptionally(why));
+            watched.completeExceptionally(why);
         }
     }
 
@@ -31,10 +29,9 @@ final class QueryControl {
         }
     }
 
-    /** Makes the future fail if the query is cancelled before it ends. */
+    /** Makes the future fail if the query is cancelled before another is watched. */
     <T> CompletableFuture<T> watch(CompletableFuture<T> future) {
-        watched.removeIf(CompletableFuture::isDone);
-        watched.add(future);
+        watched = future;
         if (reason != null) {
             future.completeExceptionally(reason);
         }

@@ -7,7 +7,6 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.exec.Engine;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.PhysicalPlan;
-import io.cutline.plan.physical.Replanner;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,6 @@ final class Subqueries {
     private final Function<PhysicalPlan, Batch> runner;
     private final Map<Integer, Function<Expr.Subresult, Expr>> results = new HashMap<>();
     private final Map<Integer, PhysicalPlan> strategies = new ConcurrentSkipListMap<>();
-    private Optional<Replanner> replanner = Optional.empty();
 
     Subqueries(Engine.Query query, Scans scans, Function<PhysicalPlan, Batch> runner) {
         this.query = query;
@@ -40,23 +38,14 @@ final class Subqueries {
         List<Plan> plans = plansOf(query);
         for (int number = 0; number < plans.size(); number++) {
             PhysicalPlan physicalPlan = scans.plan(plans.get(number), unknown -> unknown);
-            addLines(
-                    lines,
-                    number,
-                    new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.empty()));
+            addLines(lines, number, new Explanation(physicalPlan, query, Optional.empty()));
         }
         return lines;
     }
 
     /** The physical plan for the query itself. */
     PhysicalPlan plan() {
-        replanner = Optional.of(scans.planner(query.plan(), this::value));
-        return replanner.get().current();
-    }
-
-    /** Empty if the query came with its physical plan. */
-    Optional<Replanner> replanner() {
-        return replanner;
+        return scans.plan(query.plan(), this::value);
     }
 
     private Expr value(Expr.Subresult wanted) {
@@ -84,10 +73,8 @@ final class Subqueries {
 
     List<String> analysis() {
         List<String> lines = new ArrayList<>();
-        strategies.forEach((number, physicalPlan) -> addLines(
-                lines,
-                number,
-                new Explanation(physicalPlan, query, scans.numberedKeys(physicalPlan), Optional.of(scans.reports()))));
+        strategies.forEach((number, physicalPlan) ->
+                addLines(lines, number, new Explanation(physicalPlan, query, Optional.of(scans.reports()))));
         return lines;
     }
 

@@ -1,7 +1,6 @@
 package io.cutline.exec.exchange;
 
 import io.cutline.cluster.health.Peer;
-import io.cutline.cluster.state.Timings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.Memory;
@@ -35,7 +34,7 @@ public final class Exchange<P> implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
     private static final Duration OVERLOAD_PAUSE = Duration.ofMillis(50);
     private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
-
+    private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
 
     /**
@@ -274,7 +273,7 @@ public final class Exchange<P> implements AutoCloseable {
         Stage.Task<P> task = stage.send(node, splits, cursors, unfinished.size());
         Attempt attempt = new Attempt(node, exchanges.health.peer(node), splits, cursors, task, sentNanos);
         traffic = traffic.sent(task.bytesSent());
-        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), doubtAfterNanos()), attempt);
+        watchAfter(Math.min(task.patienceNanos().orElse(Long.MAX_VALUE), FIRST_WATCH_NANOS), attempt);
         task.reply().whenCompleteAsync((_, error) -> settle(attempt, task, error), serialExecutor);
     }
 
@@ -313,7 +312,7 @@ public final class Exchange<P> implements AutoCloseable {
         if (!page.refusals().isEmpty()) {
             traffic = traffic.retried();
         } else if (attempt.first) {
-            exchanges.budget.earn(attempt.splits.getFirst().nodes());
+            exchanges.budget.earn();
         }
         for (Split split : attempt.splits) {
             if (split.moveTo(page.remaining())) {
@@ -425,22 +424,17 @@ public final class Exchange<P> implements AutoCloseable {
         }
         OptionalLong patience = attempt.task.patienceNanos();
         boolean overdue = patience.isPresent() && age(attempt) >= patience.getAsLong();
-        boolean mayProbe = attempt.peer.isWorthProbingAfter(age(attempt));
-        if (mayProbe && overdue) {
+        if (overdue) {
             attempt.peer.probe();
-        } else if (mayProbe) {
+        } else {
             attempt.peer.probeIfInDoubt();
         }
         if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
-            stage.assign(attempt.unhedged(), this::hedgeFromSilence);
+            stage.assign(attempt.unhedged(), this::hedge);
         } else if (patience.isPresent()) {
             hedgeOnBudget(attempt, overdue);
         }
-        watchAfter(Math.clamp(age(attempt) / 2, doubtAfterNanos() / 2, SLOWEST_WATCH_NANOS), attempt);
-    }
-
-    private long doubtAfterNanos() {
-        return exchanges.health.timings().doubtAfter().toNanos();
+        watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
 
     /**
@@ -454,18 +448,10 @@ public final class Exchange<P> implements AutoCloseable {
             stage.assign(attempt.unhedged(), (node, splits) -> {
                 Peer other = exchanges.health.peer(node);
                 boolean promising = !other.isSuspect() && (suspect || !other.isOverloaded());
-                if (promising && exchanges.budget.spendOnHedge(node, suspect)) {
+                if (promising && exchanges.budget.spendOnHedge(suspect)) {
                     hedge(node, splits);
                 }
             });
-        }
-    }
-
-    /** Small nodes that are overloaded seem silent. If all of a set do, asking each would triple the load that keeps them so. */
-    private void hedgeFromSilence(String node, List<Split> splits) {
-        if (exchanges.health.timings() == Timings.DEFAULT
-                || !exchanges.health.peer(node).isSuspect()) {
-            hedge(node, splits);
         }
     }
 

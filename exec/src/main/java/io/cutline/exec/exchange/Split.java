@@ -42,7 +42,6 @@ final class Split {
         static Setback of(ScanReply.Reason refusal, long nanos) {
             return switch (refusal) {
                 case BEHIND -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "behind the cut", true, false);
-                case COLD -> new Setback(nanos, nanos, ErrorCode.UNAVAILABLE, "still warming up", true, false);
                 case EXPIRED ->
                     new Setback(nanos, nanos, ErrorCode.CUT_UNAVAILABLE, "no longer has the cut", false, false);
                 case NO_TRUSTED_REPLICA ->
@@ -188,18 +187,6 @@ final class Split {
     /** Whether the node has not been asked for these cursors yet. */
     boolean isNewTo(String node) {
         return !givenUp && !isRunningOn(node) && !setbacks.containsKey(node);
-    }
-
-    /** Whether some other node, which is not in doubt, is at work on these cursors or has yet to be asked for them. */
-    boolean hasAlternativeTo(String node, PeerHealth health) {
-        for (String other : nodes) {
-            if (!other.equals(node)
-                    && !wasSetBackBy(other)
-                    && !health.peer(other).isSuspect()) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean isRunningOn(String node) {

@@ -50,8 +50,7 @@ final class Repeats {
     @SuppressWarnings("ReferenceEquality")
     private static void markChanges(Vector column, int rows, int[] changed) {
         switch (column) {
-            case ObjectVector objects -> {
-                Object[] values = objects.values();
+            case ObjectVector(var _, Object[] values) -> {
                 for (int row = 1; row < rows; row++) {
                     changed[row] |= values[row] == values[row - 1] ? 0 : 1;
                 }

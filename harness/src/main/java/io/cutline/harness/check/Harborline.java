@@ -176,7 +176,7 @@ final class Harborline {
         }
     }
 
-    private void replayJoins(Replay replay) throws IOException {
+    private void replayJoins(Replay replay) throws SQLException {
         List<Answer> all = List.copyOf(answers);
         System.out.printf("Replaying %,d joins from %s%n", all.size(), Instant.now());
         Verdict bySql = Verdict.of(all, replay, Duration.ofSeconds(load.replaySeconds));

@@ -19,20 +19,20 @@ public record Share(int index, int of) {
         return new Share(Integer.parseInt(text.substring(0, slash)), Integer.parseInt(text.substring(slash + 1)));
     }
 
-    public boolean owns(long id) {
+    boolean owns(int id) {
         return id % of == index;
     }
 
     /** This share's ids, numbered densely, are its slots. */
-    long slot(long id) {
+    int slot(int id) {
         return id / of;
     }
 
-    long id(long slot) {
+    int id(int slot) {
         return slot * of + index;
     }
 
-    long slotsBelow(long id) {
+    int slotsBelow(int id) {
         return Math.ceilDiv(id - index, of);
     }
 }

@@ -1,12 +1,10 @@
 package io.cutline.harness.workload;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.random.RandomGenerator;
-import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Draws writes: 35% new orders, 25% order updates, 35% order deletes, 5% supplier changes. Thread-safe.
@@ -24,15 +22,13 @@ public final class WriteMix {
     private final Dataset data;
     private final Share share;
     private final RandomGenerator random;
-    private final long recentSlots;
-    private final long supplierSlots;
-    /** Of slots, as unsigned numbers. It grows with the deletes, and not with the orders. */
-    private final RoaringBitmap deletedOrders = new RoaringBitmap();
-
-    private final Set<Long> busyOrders = new HashSet<>();
-    private final Set<Long> busySuppliers = new HashSet<>();
-    private long oldestOrder;
-    private long nextOrder;
+    private final int recentSlots;
+    private final int supplierSlots;
+    private final BitSet deletedOrders = new BitSet();
+    private final BitSet busyOrders = new BitSet();
+    private final BitSet busySuppliers = new BitSet();
+    private int oldestOrder;
+    private int nextOrder;
 
     public WriteMix(Dataset data, Share share, RandomGenerator random) {
         this.data = data;
@@ -44,23 +40,21 @@ public final class WriteMix {
     }
 
     /** Takes note of an order that an earlier run wrote. */
-    public synchronized void recall(long orderId, boolean deleted) {
+    public synchronized void recall(int orderId, boolean deleted) {
         if (share.owns(orderId)) {
             nextOrder = Math.max(nextOrder, share.slot(orderId) + 1);
             if (deleted) {
-                deletedOrders.add((int) share.slot(orderId));
+                deletedOrders.set(share.slot(orderId));
             }
         }
     }
 
     public synchronized List<Write> draw(int count) {
-        while (isDeleted(oldestOrder)) {
-            oldestOrder++;
-        }
+        oldestOrder = deletedOrders.nextClearBit(oldestOrder);
         List<Write> writes = new ArrayList<>(count);
         while (writes.size() < count) {
             draw().ifPresent(write -> {
-                busy(write).add(share.slot(write.id()));
+                busy(write).set(share.slot(write.id()));
                 writes.add(write);
             });
         }
@@ -69,10 +63,10 @@ public final class WriteMix {
 
     /** Frees the id of a write that is known to be applied, or known not to be. */
     public synchronized void settled(Write write, boolean applied) {
-        long slot = share.slot(write.id());
-        busy(write).remove(slot);
+        int slot = share.slot(write.id());
+        busy(write).clear(slot);
         if (applied && write.isDelete() && write.table() == Table.ORDERS) {
-            deletedOrders.add((int) slot);
+            deletedOrders.set(slot);
         }
     }
 
@@ -82,20 +76,20 @@ public final class WriteMix {
             return Optional.of(data.document(Table.ORDERS, share.id(nextOrder++)));
         }
         if (lot < 0.60) {
-            long from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
+            int from = random.nextDouble() < 0.8 ? nextOrder - recentSlots : oldestOrder;
             return liveOrder(from)
                     .map(id -> data.document(Table.ORDERS, id).with("status", Terms.any(Terms.STATUSES, random)));
         }
         if (lot < 0.95) {
             return liveOrder(oldestOrder).map(id -> Write.delete(Table.ORDERS, id));
         }
-        return Optional.of(supplierChange()).filter(write -> !busySuppliers.contains(share.slot(write.id())));
+        return Optional.of(supplierChange()).filter(write -> !busySuppliers.get(share.slot(write.id())));
     }
 
-    private Optional<Long> liveOrder(long from) {
+    private Optional<Integer> liveOrder(int from) {
         for (int i = 0; i < TRIES && from < nextOrder; i++) {
-            long slot = random.nextLong(from, nextOrder);
-            if (!isDeleted(slot) && !busyOrders.contains(slot)) {
+            int slot = random.nextInt(from, nextOrder);
+            if (!deletedOrders.get(slot) && !busyOrders.get(slot)) {
                 return Optional.of(share.id(slot));
             }
         }
@@ -104,11 +98,10 @@ public final class WriteMix {
 
     /** Each change starts from the supplier as loaded, so the data keeps its shape however long the writes go on. */
     private Write supplierChange() {
-        Write loaded = data.document(Table.SUPPLIERS, share.id(random.nextLong(supplierSlots)));
+        Write loaded = data.document(Table.SUPPLIERS, share.id(random.nextInt(supplierSlots)));
         return switch (random.nextInt(RARE_PART)) {
             case 0 ->
-                data.document(
-                        Table.SUPPLIERS, share.id(supplierSlots + random.nextLong(supplierSlots / RARE_PART + 1)));
+                data.document(Table.SUPPLIERS, share.id(supplierSlots + random.nextInt(supplierSlots / RARE_PART + 1)));
             case 1 -> Write.delete(Table.SUPPLIERS, loaded.id());
             case 2 -> loaded.with("domain", data.anyDomain(random));
             case 3, 4 -> loaded.with("country", Dataset.country(random));
@@ -116,11 +109,7 @@ public final class WriteMix {
         };
     }
 
-    private boolean isDeleted(long slot) {
-        return deletedOrders.contains((int) slot);
-    }
-
-    private Set<Long> busy(Write write) {
+    private BitSet busy(Write write) {
         return write.table() == Table.ORDERS ? busyOrders : busySuppliers;
     }
 }

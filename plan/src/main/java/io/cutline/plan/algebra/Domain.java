@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -39,7 +40,10 @@ final class Domain {
         this.outerVariables = Terms.variables(outerColumns);
         this.identity = new ArrayList<>(outerColumns);
         // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
-        Lists.filter(outerColumns, column -> column.type().hasSpellings())
+        Lists.filter(
+                        outerColumns,
+                        column ->
+                                Set.of(Type.DOUBLE, Type.NUMERIC, Type.INTERVAL).contains(column.type()))
                 .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
     }
 
@@ -104,25 +108,6 @@ final class Domain {
                                 in.rows(), Lists.concat(groups.groupBy(), in.tag()), groups.calls(), groups.results()));
             case Node.Join join -> tagJoin(join);
             case Node.Union union -> tagUnion(union);
-            case Node.Expand expand ->
-                above(
-                        expand,
-                        in -> new Node.Expand(
-                                in.rows(), Lists.map(expand.calls(), call -> inside(call, in)), expand.results()));
-            case Node.Window window ->
-                above(
-                        window,
-                        in -> new Node.Window(
-                                in.rows(),
-                                Lists.concat(window.partition(), in.tag()),
-                                window.order(),
-                                window.calls(),
-                                window.results()));
-            case Node.Recursive recursive -> tagRecursive(recursive);
-            case Node.WorkTable rows -> {
-                List<Ref> tag = workspace.fresh(identity);
-                yield new Tagged(new Node.WorkTable(rows.id(), Lists.concat(rows.columns(), tag)), tag);
-            }
             case Node.Scan _, Node.Values _ -> throw new IllegalStateException("a leaf reads no variable");
         };
     }
@@ -177,28 +162,12 @@ final class Domain {
     }
 
     private Tagged tagUnion(Node.Union union) {
-        List<Node> arms = Lists.map(union.arms(), this::withTagLast);
+        List<Node> arms = Lists.map(union.arms(), arm -> {
+            Tagged tagged = tag(arm);
+            return workspace.project(tagged.rows(), Lists.concat(arm.columns(), tagged.tag()));
+        });
         List<Ref> tag = workspace.fresh(identity);
         return new Tagged(new Node.Union(Lists.concat(union.columns(), tag), arms), tag);
-    }
-
-    /** Each row carries its tag from round to round, so the rows of the last round count as correlated. */
-    private Tagged tagRecursive(Node.Recursive recursive) {
-        outerVariables.set(recursive.id());
-        List<Ref> tag = workspace.fresh(identity);
-        return new Tagged(
-                new Node.Recursive(
-                        recursive.id(),
-                        Lists.concat(recursive.columns(), tag),
-                        withTagLast(recursive.seed()),
-                        withTagLast(recursive.step()),
-                        recursive.dropsRepeats()),
-                tag);
-    }
-
-    private Node withTagLast(Node node) {
-        Tagged tagged = tag(node);
-        return workspace.project(tagged.rows(), Lists.concat(node.columns(), tagged.tag()));
     }
 
     private Expr inside(Expr expr, Tagged rows) {

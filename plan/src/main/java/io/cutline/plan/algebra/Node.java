@@ -8,7 +8,6 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.SortKey;
-import io.cutline.core.expr.WindowCall;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,10 +29,7 @@ public sealed interface Node {
 
     default List<Node> inputs() {
         return switch (this) {
-            case Scan _, Values _, WorkTable _ -> List.of();
-            case Expand expand -> List.of(expand.input());
-            case Window window -> List.of(window.input());
-            case Recursive recursive -> List.of(recursive.seed(), recursive.step());
+            case Scan _, Values _ -> List.of();
             case Filter filter -> List.of(filter.input());
             case Project project -> List.of(project.input());
             case Join join -> List.of(join.left(), join.right());
@@ -45,12 +41,7 @@ public sealed interface Node {
 
     default Node withInputs(UnaryOperator<Node> change) {
         return switch (this) {
-            case Scan _, Values _, WorkTable _ -> this;
-            case Expand(var input, var calls, var results) -> new Expand(change.apply(input), calls, results);
-            case Window(var input, var partition, var order, var calls, var results) ->
-                new Window(change.apply(input), partition, order, calls, results);
-            case Recursive(var id, var columns, var seed, var step, var distinct) ->
-                new Recursive(id, columns, change.apply(seed), change.apply(step), distinct);
+            case Scan _, Values _ -> this;
             case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
             case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
             case Join(var kind, var left, var right, var condition) ->
@@ -69,9 +60,7 @@ public sealed interface Node {
             case Filter filter -> List.of(filter.condition());
             case Project project -> project.values();
             case Join join -> List.of(join.condition());
-            case Expand expand -> expand.calls();
-            case WorkTable rows -> List.of(new Ref(rows.id(), Type.BOOLEAN));
-            case Scan _, Values _, Aggregate _, Sort _, Union _, Window _, Recursive _ -> List.of();
+            case Scan _, Values _, Aggregate _, Sort _, Union _ -> List.of();
         };
     }
 
@@ -114,7 +103,7 @@ public sealed interface Node {
         }
 
         /** A result, read through an outer join that may have found no group: a count of no rows is 0. */
-        public Expr resultOrEmpty(int call, Ref result) {
+        Expr resultOrEmpty(int call, Ref result) {
             return calls.get(call).kind() == AggregateCall.Kind.COUNT
                     ? Exprs.call(Op.COALESCE, Type.BIGINT, result, new Expr.Literal(Type.BIGINT, 0L))
                     : result;
@@ -146,26 +135,4 @@ public sealed interface Node {
 
     /** UNION ALL. The arms' columns correspond by position. */
     record Union(List<Ref> columns, List<Node> arms) implements Node {}
-
-    record Expand(Node input, List<Expr> calls, List<Ref> results) implements Node {
-        @Override
-        public List<Ref> columns() {
-            return Lists.concat(input.columns(), results);
-        }
-    }
-
-    /** The order and the calls name their columns by variable. */
-    record Window(Node input, List<Ref> partition, List<SortKey> order, List<WindowCall> calls, List<Ref> results)
-            implements Node {
-        @Override
-        public List<Ref> columns() {
-            return Lists.concat(input.columns(), results);
-        }
-    }
-
-    /** The columns of the seed and the step correspond by position. */
-    record Recursive(int id, List<Ref> columns, Node seed, Node step, boolean dropsRepeats) implements Node {}
-
-    /** @param id a variable that nothing produces and that this counts as reading, so that a tree shows whether it holds one */
-    record WorkTable(int id, List<Ref> columns) implements Node {}
 }

@@ -48,11 +48,6 @@ public final class Unnester {
 
     /** A join whose right side may read the left's columns. It cannot be FULL. */
     public static Node lateral(Workspace workspace, Kind kind, Node left, Node right) {
-        if (kind == Kind.INNER
-                && right instanceof Node.Expand expand
-                && expand.input().equals(Node.oneRow())) {
-            return new Node.Expand(left, expand.calls(), expand.results());
-        }
         return new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
     }
 
@@ -119,23 +114,10 @@ public final class Unnester {
                 }
             }
             case null, default -> {
-                Expr value = value(wanted ? unknownAsFalse(condition) : condition);
+                Expr value = value(condition);
                 node = new Node.Filter(node, wanted ? value : Exprs.not(value));
             }
         }
-    }
-
-    /** Where only truth counts, an IN need not find out whether it is false or NULL, which takes two more subqueries. */
-    private Expr unknownAsFalse(Expr condition) {
-        if (condition instanceof Expr.Call call && (call.op() == Op.OR || call.op() == Op.AND)) {
-            return new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::unknownAsFalse));
-        }
-        return workspace.subquery(condition).orElse(null) instanceof Subquery.Any any
-                        && any.comparisons().stream()
-                                .noneMatch(each -> workspace.hasSubquery(each) || Terms.isFragile(each))
-                        && !workspace.isFragile(any.rows())
-                ? workspace.standIn(new Subquery.Exists(any.rows().where(any.comparisons())))
-                : condition;
     }
 
     private Expr join(Subquery subquery) {
@@ -170,11 +152,7 @@ public final class Unnester {
         boolean fragile = rows.conditions().stream().anyMatch(Terms::isFragile);
         Keyed keyed = decorrelator(Terms.variables(rows.conditions()), fragile).keysOfMatches(rows);
         Ref count = workspace.fresh(Type.BIGINT);
-        // With no keys to count by, the first row settles it.
-        Node counted = keyed.keys().isEmpty()
-                ? new Node.Join(Kind.SEMI, Node.oneRow(), keyed.rows(), Expr.TRUE)
-                : keyed.rows();
-        Node.Aggregate counts = new Node.Aggregate(counted, keyed.keys(), List.of(COUNT_ROWS), List.of(count));
+        Node.Aggregate counts = new Node.Aggregate(keyed.rows(), keyed.keys(), List.of(COUNT_ROWS), List.of(count));
         joinGroups(counts, keyed);
         return Exprs.compare(Op.GT, counts.resultOrEmpty(0, count), new Expr.Literal(Type.BIGINT, 0L));
     }

@@ -22,23 +22,9 @@ public final class Workspace {
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
     private final Instants instants = new Instants();
     private int variables;
-    private int literals;
 
     public Instants instants() {
         return instants;
-    }
-
-    /** Counts literals that the plan will hold although the statement does not spell them out. */
-    public void noteLiterals(int count) {
-        literals += count;
-        if (literals > MAX_VARIABLES) {
-            throw ErrorCode.TOO_COMPLEX.error(
-                    "the statement's grouping sets have more than ", MAX_VARIABLES, " columns in all");
-        }
-    }
-
-    public int literals() {
-        return literals;
     }
 
     public Ref fresh(Type type) {

@@ -3,12 +3,10 @@ package io.cutline.server.http;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
-import io.cutline.core.access.Rights;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
 import io.cutline.server.net.Protocol;
-import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.channel.ChannelHandler;
@@ -20,7 +18,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,17 +26,13 @@ import org.slf4j.LoggerFactory;
 /** Answers a connection's requests one after another, which keeps pipelined replies in order. */
 public final class HttpProtocol implements Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
-    private static final Caller STRANGER = new Caller("", () -> Rights.NONE);
 
     private final Router router;
     private final Authenticator authenticator;
-    private final AuditLog audit;
     private final Budget budget;
     private final MeterRegistry meters;
 
-    public HttpProtocol(
-            Router router, Budget budget, MeterRegistry meters, Authenticator authenticator, AuditLog audit) {
-        this.audit = audit;
+    public HttpProtocol(Router router, Budget budget, MeterRegistry meters, Authenticator authenticator) {
         this.authenticator = authenticator;
         this.router = router;
         this.budget = budget;
@@ -59,13 +52,12 @@ public final class HttpProtocol implements Protocol {
         if (!client.isEncrypted()) {
             loginDeadline.cancel(false);
         }
-        Trail trail = new Trail(audit, client);
         boolean open = true;
         while (open) {
             HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
             Budget.Share memory = budget.newShare();
             try (Body body = new Body(client, head, memory)) {
-                open = exchange(client, head, body, memory, trail, loginDeadline) && body.isSkippable();
+                open = exchange(client, head, body, memory, loginDeadline) && body.isSkippable();
             } finally {
                 ReferenceCountUtil.release(head);
             }
@@ -73,8 +65,7 @@ public final class HttpProtocol implements Protocol {
     }
 
     /** Answers one request, and says whether the connection can take another. */
-    private boolean exchange(
-            Client client, HttpRequest head, Body body, Budget.Share memory, Trail trail, Future<?> loginDeadline) {
+    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head, memory);
         String routeName = "none";
@@ -82,24 +73,16 @@ public final class HttpProtocol implements Protocol {
         try (memory) {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
-            Optional<Router.Route> open = router.findForStrangers(head.method().name(), target.segments());
-            Caller caller = STRANGER;
-            if (open.isEmpty()) {
-                caller = trail.admit(authenticator, head, target);
-                loginDeadline.cancel(false);
-            }
-            Router.Route route = open.orElseGet(() -> router.find(head.method().name(), target.segments()));
+            SameOrigin.require(head);
+            Caller caller = authenticator.admit(head.headers());
+            loginDeadline.cancel(false);
+            Router.Route route = router.find(head.method().name(), target.segments());
             routeName = route.method() + " " + route.pattern();
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
-            // A stranger gets none of the memory for bodies.
-            byte[] content = open.isEmpty() ? body.readWhole() : new byte[0];
-            Request request = new Request(params, content, memory, client, caller, wantsPage(head));
-            Reply reply = route.audited()
-                    ? Trail.change(route.endpoint(), request)
-                    : route.endpoint().answer(request);
-            response.send(reply, pretty, HttpUtil.isKeepAlive(head) && body.isSkippable());
+            Request request = new Request(params, body.readWhole(), memory, client, caller, wantsPage(head));
+            response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;
         } catch (RuntimeException | StackOverflowError e) {

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -29,13 +28,7 @@ public final class Router {
     }
 
     record Route(
-            String method,
-            String pattern,
-            List<String> segments,
-            Endpoint endpoint,
-            List<String> params,
-            Guard guard,
-            boolean audited) {
+            String method, String pattern, List<String> segments, Endpoint endpoint, List<String> params, Guard guard) {
         boolean matches(List<String> path) {
             return path.size() == segments.size()
                     && IntStream.range(0, path.size())
@@ -69,19 +62,15 @@ public final class Router {
         }
     }
 
-    private static final Guard NO_LOGIN = (_, _) -> {};
-
     private final List<Route> routes;
     private final Guard guard;
-    private final boolean audits;
 
     /** What is added here is for admins of the cluster only, so that a forgotten check shuts a door. */
     public Router() {
-        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX), true);
+        this(new ArrayList<>(), (caller, _) -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
     }
 
-    private Router(List<Route> routes, Guard guard, boolean audits) {
-        this.audits = audits;
+    private Router(List<Route> routes, Guard guard) {
         this.routes = routes;
         this.guard = guard;
     }
@@ -89,24 +78,12 @@ public final class Router {
     /** The same table, for adding routes that need a right on their {@code {index}}, or on every index if they name none. */
     public Router needing(Right right) {
         return new Router(
-                routes,
-                (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)),
-                right == Right.ADMIN);
+                routes, (caller, params) -> caller.require(right, params.getOrDefault("{index}", Rights.EVERY_INDEX)));
     }
 
     /** The same table, for adding routes that tell no secret, or that look at {@link Request#caller} themselves. */
     public Router forAnyUser() {
-        return new Router(routes, (_, _) -> {}, false);
-    }
-
-    /** The same table, for adding routes whose changes go in the audit log. Those for admins do so anyway. */
-    public Router audited() {
-        return new Router(routes, guard, true);
-    }
-
-    /** The same table, for adding routes that need no login, and so tell and change nothing. */
-    public Router forStrangers() {
-        return new Router(routes, NO_LOGIN, false);
+        return new Router(routes, (_, _) -> {});
     }
 
     /**
@@ -116,23 +93,8 @@ public final class Router {
      */
     public void add(String methods, String pattern, Endpoint endpoint, String... params) {
         for (String method : methods.replace("GET", "GET HEAD").split(" ")) {
-            routes.add(new Route(
-                    method,
-                    pattern,
-                    Target.parse(pattern).segments(),
-                    endpoint,
-                    List.of(params),
-                    guard,
-                    audits && !method.equals("GET") && !method.equals("HEAD")));
+            routes.add(new Route(method, pattern, Target.parse(pattern).segments(), endpoint, List.of(params), guard));
         }
-    }
-
-    /** Empty if the request needs a login, as one for a route that does not exist does too. */
-    Optional<Route> findForStrangers(String method, List<String> path) {
-        return routes.stream()
-                .filter(route ->
-                        route.guard().equals(NO_LOGIN) && route.method().equals(method) && route.matches(path))
-                .findFirst();
     }
 
     Route find(String method, List<String> path) {

@@ -5,7 +5,6 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
-import io.netty.buffer.ByteBufHolder;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.Comparator;
@@ -20,9 +19,6 @@ import java.util.Set;
 public final class Budget {
     /** A client is slow once its request has waited this long for it, in all. */
     private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
-
-    /** What reading a byte of its reply takes off that time. So a client that reads a megabyte a second is never slow. */
-    private static final long FORGIVEN_NANOS_PER_BYTE = 1000;
 
     private final ChildPool pool;
     private final long capacityBytes;
@@ -76,7 +72,6 @@ public final class Budget {
         private long heldBytes;
         private long waitedNanos;
         private long waitingSinceNanos;
-        private boolean replying;
         private Runnable giveUpClient;
 
         private Share() {}
@@ -100,11 +95,6 @@ public final class Budget {
 
         /** As {@link Client#send}. If another request takes this one's memory while it waits, the connection is dropped. */
         public void send(Client to, Object message) {
-            long bytes =
-                    message instanceof ByteBufHolder piece ? piece.content().readableBytes() : 0;
-            // A slow upload is no reason to drop the reply to writes that have been applied.
-            waitedNanos = replying ? Math.max(0, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes) : 0;
-            replying = true;
             boolean waits = to.isSending() && startWaiting(to::drop);
             try {
                 to.send(message);
@@ -165,7 +155,6 @@ public final class Budget {
         public void close() {
             pool.release(heldBytes);
             heldBytes = 0;
-            replying = false;
             waitedNanos = 0;
         }
     }

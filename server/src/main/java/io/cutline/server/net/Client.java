@@ -8,10 +8,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.NetUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -34,7 +32,6 @@ public final class Client {
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
 
     private final SocketChannel channel;
-    private final String address;
     private final ChannelWriter channelWriter;
     private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
     private final AtomicLong inboxBytes = new AtomicLong();
@@ -48,9 +45,6 @@ public final class Client {
 
     Client(SocketChannel channel) {
         this.channel = channel;
-        address = Optional.ofNullable(channel.remoteAddress())
-                .map(NetUtil::toSocketAddressString)
-                .orElse("");
         channelWriter = new ChannelWriter(channel);
         lastWrite = channel.newSucceededFuture();
         channel.pipeline().addLast(new Receiver());
@@ -81,11 +75,6 @@ public final class Client {
             throw new ClientGone();
         }
         lastWrite = channelWriter.send(message);
-    }
-
-    /** Where it connects from. */
-    public String address() {
-        return address;
     }
 
     public boolean isEncrypted() {

@@ -1,94 +1,72 @@
 package io.cutline.server.pg;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Zone;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.CopyResult;
 import io.cutline.sql.Result;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** A result, and how far into it the client has read. */
 final class Cursor implements AutoCloseable {
-    /** Takes some rows of a batch. */
-    interface Reader {
-        void read(Batch batch, int from, int to);
-    }
-
     private static final Batch NO_ROWS = new Batch(0, List.of());
 
     private final Result result;
+    private final Formats formats;
     private Batch batch = NO_ROWS;
     private int position;
     private boolean ended;
-    private boolean failed;
 
-    Cursor(Result result) {
+    Cursor(Result result, Formats formats) {
         this.result = result;
-    }
-
-    Result result() {
-        return result;
-    }
-
-    /** Whether a read has found that no row is left. */
-    boolean hasEnded() {
-        return ended;
+        this.formats = formats;
     }
 
     /**
-     * Reads on, and says how many rows there were.
+     * Sends rows, and then the command's tag, or word that it stopped at the limit.
      *
      * @param checkpoint runs before each wait for rows, and may throw
      */
-    long read(long limit, Reader reader, Runnable checkpoint) {
-        if (failed) {
-            // The client cannot know which rows the failed read took.
-            throw ErrorCode.CANCELLED.error("this cursor has failed, and can only be closed");
+    void send(Output out, long limit, Zone zone, Runnable checkpoint) {
+        if (result instanceof CopyResult replica && !ended) {
+            replica(replica, out, zone, checkpoint);
+            return;
         }
-        long done = 0;
-        try {
-            while (done < limit && hasRows(checkpoint)) {
-                int count = (int) Math.min(batch.rows() - position, limit - done);
-                reader.read(batch, position, position + count);
-                position += count;
-                done += count;
-            }
-        } catch (RuntimeException e) {
-            failed = true;
-            close();
-            throw e;
+        long sent = 0;
+        while (sent < limit && hasRows(checkpoint)) {
+            int count = (int) Math.min(batch.rows() - position, limit - sent);
+            out.dataRows(batch, position, position + count, formats, zone);
+            position += count;
+            sent += count;
         }
-        if (!ended) {
+        if (ended) {
+            out.commandComplete(result.tag(sent));
+        } else {
             result.suspend();
+            out.signal(Output.Signal.PORTAL_SUSPENDED);
         }
-        return done;
     }
 
-    /** Sends all rows as the data of a COPY. */
-    long copy(CopyResult copy, Output out, Zone zone, Runnable checkpoint) {
-        out.copyOut(copy.names().size());
-        if (copy.format().header()) {
-            out.copyData(copy.format().line(copy.names()));
+    /** A replica cannot be suspended, so it has no limit. */
+    private void replica(CopyResult replica, Output out, Zone zone, Runnable checkpoint) {
+        out.copyOut(replica.names().size());
+        if (replica.format().header()) {
+            out.copyData(replica.format().line(replica.names()));
         }
-        long sent = read(
-                Long.MAX_VALUE,
-                (rows, from, to) -> {
-                    for (int row = from; row < to; row++) {
-                        out.copyData(copy.format().line(texts(rows, row, zone)));
-                    }
-                },
-                checkpoint);
+        long sent = 0;
+        for (; hasRows(checkpoint); position++, sent++) {
+            List<String> values = new ArrayList<>(batch.columns().size());
+            for (Vector column : batch.columns()) {
+                values.add(
+                        column.isNull(position) ? null : TextFormat.format(column.type(), column.get(position), zone));
+            }
+            out.copyData(replica.format().line(values));
+        }
         out.signal(Output.Signal.COPY_DONE);
-        return sent;
-    }
-
-    private static List<String> texts(Batch rows, int row, Zone zone) {
-        return Lists.map(
-                rows.columns(),
-                column -> column.isNull(row) ? null : TextFormat.format(column.type(), column.get(row), zone));
+        out.commandComplete(result.tag(sent));
     }
 
     @Override

@@ -2,12 +2,9 @@ package io.cutline.server.pg;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Column;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.server.net.ClientGone;
 import io.cutline.server.pg.Output.Signal;
-import io.cutline.sql.CopyResult;
-import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import java.util.ArrayList;
@@ -113,19 +110,9 @@ final class PgConnection {
         while (results.hasNext()) {
             Session.Status before = session.status();
             Result result = results.next();
-            if (result instanceof CursorCommand command) {
-                Formats formats = Formats.TEXT;
-                if (command instanceof CursorCommand.Fetch fetch && !fetch.move()) {
-                    Portal source = portals.get(fetch.name());
-                    formats = source.formats();
-                    source.columns().ifPresent(columns -> out.rowDescription(columns, source.formats()));
-                }
-                obey(command, formats, 0);
-            } else {
-                try (Cursor cursor = new Cursor(result)) {
-                    result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
-                    send(cursor, Long.MAX_VALUE, Formats.TEXT);
-                }
+            try (Cursor cursor = new Cursor(result, Formats.TEXT)) {
+                result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
+                cursor.send(out, Long.MAX_VALUE, session.timeZone(), this::checkpoint);
             }
             closePortalsIfEnded(before);
         }
@@ -148,10 +135,9 @@ final class PgConnection {
     private void bind(Message message) {
         String name = message.string();
         Statement statement = recall(message.string());
-        List<Object> values =
-                portals.charging(charge -> Parameters.read(message, statement, session.timeZone(), charge));
+        List<Object> values = Parameters.read(message, statement, session.timeZone());
         Formats formats = message.formats();
-        columnsOf(statement).ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
+        statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
         portals.add(
                 name,
                 new Portal(
@@ -160,105 +146,37 @@ final class PgConnection {
                         values.stream()
                                 .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
                                 .sum(),
-                        formats,
-                        session.subtransaction()));
+                        formats));
         out.signal(Signal.BIND_COMPLETE);
     }
 
     private void describe(char kind, String name) {
         if (isPortal(kind)) {
             Portal portal = portals.get(name);
-            describeRows(portal.statement().map(this::columnsOf).orElseGet(portal::columns), portal.formats());
+            describeRows(portal.statement(), portal.formats());
         } else {
             Statement statement = recall(name);
             out.parameterDescription(statement.wireTypes());
-            describeRows(columnsOf(statement), Formats.TEXT);
+            describeRows(statement, Formats.TEXT);
         }
     }
 
-    /** A FETCH may be prepared before its cursor is declared, and has no columns until then. */
-    private Optional<List<Column>> columnsOf(Statement statement) {
-        return statement
-                .fetchesFrom()
-                .flatMap(portals::find)
-                .map(Portal::columns)
-                .orElseGet(statement::columns);
-    }
-
-    private void describeRows(Optional<List<Column>> described, Formats formats) {
-        described.ifPresentOrElse(columns -> out.rowDescription(columns, formats), () -> out.signal(Signal.NO_DATA));
+    private void describeRows(Statement statement, Formats formats) {
+        statement
+                .columns()
+                .ifPresentOrElse(columns -> out.rowDescription(columns, formats), () -> out.signal(Signal.NO_DATA));
     }
 
     private void execute(Portal portal, int maxRows) {
-        if (portal.statement().filter(Statement::isEmpty).isPresent()) {
+        if (portal.statement().isEmpty()) {
             out.signal(Signal.EMPTY_QUERY);
             return;
         }
-        sql = portal.statement().map(Statement::sql).orElse("");
+        sql = portal.statement().sql();
         Session.Status before = session.status();
         checkpoint();
-        if (portal.cursor(session).result() instanceof CursorCommand command) {
-            if (maxRows > 0
-                    && command instanceof CursorCommand.Fetch fetch
-                    && !fetch.move()
-                    && fetch.rows() > maxRows) {
-                throw ErrorCode.UNSUPPORTED.error(
-                        "a FETCH of more rows than its Execute message allows is not supported");
-            }
-            obey(portal.takeCommand(), portal.formats(), portal.valueBytes());
-        } else {
-            send(portal.cursor(session), maxRows > 0 ? maxRows : Long.MAX_VALUE, portal.formats());
-        }
+        portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
         closePortalsIfEnded(before);
-    }
-
-    /** Sends rows, and then the command's tag, or word that it stopped at the limit. A COPY cannot stop. */
-    private void send(Cursor cursor, long limit, Formats formats) {
-        long sent = cursor.result() instanceof CopyResult copy && !cursor.hasEnded()
-                ? cursor.copy(copy, out, session.timeZone(), this::checkpoint)
-                : cursor.read(limit, sender(formats), this::checkpoint);
-        if (cursor.hasEnded()) {
-            out.commandComplete(cursor.result().tag(sent));
-        } else {
-            out.signal(Signal.PORTAL_SUSPENDED);
-        }
-    }
-
-    private Cursor.Reader sender(Formats formats) {
-        return (batch, from, to) -> out.dataRows(batch, from, to, formats, session.timeZone());
-    }
-
-    /** @param valueBytes what the command's parameters take */
-    private void obey(CursorCommand command, Formats formats, long valueBytes) {
-        long rows = 0;
-        switch (command) {
-            case CursorCommand.Declare declare -> {
-                try {
-                    portals.add(declare.name(), new Portal(declare, valueBytes, session.subtransaction()));
-                } catch (RuntimeException e) {
-                    declare.close();
-                    throw e;
-                }
-                declare.query().suspend();
-            }
-            case CursorCommand.Fetch fetch -> {
-                Portal source = portals.get(fetch.name());
-                formats.requireFor(
-                        source.columns()
-                                .orElseThrow(() -> ErrorCode.WRONG_OBJECT_TYPE.error(
-                                        "portal \"", fetch.name(), "\" has no rows to fetch"))
-                                .size(),
-                        "result columns");
-                rows = source.cursor(session)
-                        .read(fetch.rows(), fetch.move() ? (_, _, _) -> {} : sender(formats), this::checkpoint);
-            }
-            case CursorCommand.Close close when close.name() == null -> portals.closeIf(_ -> true);
-            case CursorCommand.Close close -> {
-                portals.get(close.name());
-                portals.close(close.name());
-            }
-        }
-        out.commandComplete(command.tag(rows));
     }
 
     private void close(char kind, String name) {
@@ -271,7 +189,9 @@ final class PgConnection {
     }
 
     private void ready() {
-        closePortals(session.status() == Session.Status.IDLE);
+        if (session.status() == Session.Status.IDLE) {
+            portals.closeAll();
+        }
         Map<String, String> settings = session.reportedSettings();
         if (!settings.equals(reported)) {
             settings.forEach((name, value) -> {
@@ -290,16 +210,14 @@ final class PgConnection {
             LOG.error("a statement failed", failure);
         }
         session.fail();
-        closePortals(session.status() == Session.Status.IDLE);
+        portals.closeAll();
         out.error("ERROR", failure, sql);
     }
 
     private void closePortalsIfEnded(Session.Status before) {
-        closePortals(before != Session.Status.IDLE && session.status() == Session.Status.IDLE);
-    }
-
-    private void closePortals(boolean transactionEnded) {
-        portals.closeIf(portal -> portal.isOver(transactionEnded));
+        if (before != Session.Status.IDLE && session.status() == Session.Status.IDLE) {
+            portals.closeAll();
+        }
     }
 
     private void checkpoint() {

@@ -1,58 +1,27 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Column;
-import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
 import java.util.List;
-import java.util.Optional;
 
-/** One run of a statement. Bind makes one that starts at its first Execute, and DECLARE one that has started. */
+/** A statement with its values. It starts to run at its first Execute. */
 final class Portal implements AutoCloseable {
-    private final Optional<Statement> statement;
+    private final Statement statement;
     private final List<Object> values;
     private final Formats formats;
     private final long valueBytes;
-    private final Session.Subtransaction openedIn;
-    private final boolean held;
     private Cursor cursor;
-    private boolean commandTaken;
 
-    Portal(
-            Statement statement,
-            List<Object> values,
-            long valueBytes,
-            Formats formats,
-            Session.Subtransaction openedIn) {
+    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats) {
         this.valueBytes = valueBytes;
-        this.statement = Optional.of(statement);
+        this.statement = statement;
         this.values = values;
         this.formats = formats;
-        this.openedIn = openedIn;
-        this.held = false;
     }
 
-    /** @param valueBytes what the query's parameters take */
-    Portal(CursorCommand.Declare declared, long valueBytes, Session.Subtransaction openedIn) {
-        this.valueBytes = valueBytes;
-        this.statement = Optional.empty();
-        this.values = List.of();
-        this.formats = declared.binary() ? Formats.BINARY : Formats.TEXT;
-        this.openedIn = openedIn;
-        this.held = declared.held();
-        this.cursor = new Cursor(declared.query());
-    }
-
-    /** Empty if it was declared. */
-    Optional<Statement> statement() {
+    Statement statement() {
         return statement;
-    }
-
-    Optional<List<Column>> columns() {
-        return statement.isPresent()
-                ? statement.get().columns()
-                : cursor.result().columns();
     }
 
     long valueBytes() {
@@ -63,36 +32,22 @@ final class Portal implements AutoCloseable {
         return formats;
     }
 
-    /** @param transactionEnded whether the one that it was opened in has */
-    boolean isOver(boolean transactionEnded) {
-        return openedIn.isRolledBack() || (transactionEnded && !held);
-    }
-
-    /** Hands over the command that its statement gave, so that a declared cursor outlives it. It cannot be run again. */
-    CursorCommand takeCommand() {
-        if (commandTaken) {
-            throw ErrorCode.UNSUPPORTED.error("running a portal of a cursor command twice is not supported");
-        }
-        commandTaken = true;
-        return (CursorCommand) cursor.result();
-    }
-
     Cursor cursor(Session session) {
         if (cursor == null) {
-            Result result = session.execute(statement.orElseThrow().prepared(), values);
+            Result result = session.execute(statement.prepared(), values);
             // The client would decode the rows by the description that it already has.
-            if (!result.columns().equals(columns())) {
+            if (!result.columns().equals(statement.columns())) {
                 result.close();
                 throw ErrorCode.UNSUPPORTED.error("cached plan must not change result type");
             }
-            cursor = new Cursor(result);
+            cursor = new Cursor(result, formats);
         }
         return cursor;
     }
 
     @Override
     public void close() {
-        if (cursor != null && !commandTaken) {
+        if (cursor != null) {
             cursor.close();
         }
     }

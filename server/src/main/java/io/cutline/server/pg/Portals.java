@@ -6,11 +6,8 @@ import io.cutline.sql.Session;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
-/** A connection's portals by name. They last until the end of the transaction, unless declared WITH HOLD. */
+/** A connection's portals by name. They last until the end of the transaction. */
 final class Portals {
     private final int mostOpen = NodeSetting.SESSION_CURSORS.count();
     private final Map<String, Portal> byName = new HashMap<>();
@@ -21,7 +18,7 @@ final class Portals {
         this.session = session;
     }
 
-    /** Only the unnamed portal may be replaced. If this fails, closing the new one is up to the caller. */
+    /** Only the unnamed portal may be replaced. */
     void add(String name, Portal portal) {
         if (name.isEmpty()) {
             close(name);
@@ -39,22 +36,9 @@ final class Portals {
         byName.put(name, portal);
     }
 
-    /** Gives a reader of parameters something to charge for them, until it is done. */
-    <T> T charging(Function<LongConsumer, T> reader) {
-        long before = valueBytes;
-        try {
-            return reader.apply(this::charge);
-        } finally {
-            charge(before - valueBytes);
-        }
-    }
-
-    Optional<Portal> find(String name) {
-        return Optional.ofNullable(byName.get(name));
-    }
-
     Portal get(String name) {
-        return find(name).orElseThrow(() -> ErrorCode.UNKNOWN_PORTAL.error("portal \"", name, "\" does not exist"));
+        return Optional.ofNullable(byName.get(name))
+                .orElseThrow(() -> ErrorCode.UNKNOWN_PORTAL.error("portal \"", name, "\" does not exist"));
     }
 
     void close(String name) {
@@ -64,13 +48,10 @@ final class Portals {
         });
     }
 
-    void closeIf(Predicate<Portal> over) {
-        if (!byName.isEmpty()) {
-            byName.keySet().stream()
-                    .filter(name -> over.test(byName.get(name)))
-                    .toList()
-                    .forEach(this::close);
-        }
+    void closeAll() {
+        byName.values().forEach(Portal::close);
+        byName.clear();
+        charge(-valueBytes);
     }
 
     private void charge(long moreBytes) {

@@ -46,11 +46,6 @@ record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implemen
     }
 
     @Override
-    public Optional<String> fetchesFrom() {
-        return prepared.fetchesFrom();
-    }
-
-    @Override
     public boolean isEmpty() {
         return prepared.isEmpty();
     }

@@ -2,27 +2,24 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
+import io.cutline.core.access.Caller;
+import io.cutline.core.access.Right;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -32,20 +29,16 @@ public final class BulkEndpoint {
     private static final int LIGHT_BYTES = 1 << 10;
 
     private final Documents documents;
-    private final WriteTargets targets;
     private final CutService cuts;
-    private final Counter refusedItems;
 
-    public BulkEndpoint(Documents documents, Admin admin, CutService cuts, MeterRegistry meters) {
-        refusedItems = meters.counter("cutline.bulk.items.refused");
-        this.targets = new WriteTargets(documents, admin);
+    public BulkEndpoint(Documents documents, CutService cuts) {
         this.documents = documents;
         this.cuts = cuts;
     }
 
     public void addTo(Router router) {
-        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh", "routing");
-        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh", "routing");
+        router.forAnyUser().add("POST PUT", "/_bulk", this::bulk, "refresh");
+        router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
     }
 
     private Reply bulk(Request request) {
@@ -57,20 +50,17 @@ public final class BulkEndpoint {
         judgedBy.ifPresent(documents::requireRoom);
         List<BulkItem> items = BulkParser.parse(request.body(), request.segment("index"), request.memory());
         Map<String, Part> parts = new LinkedHashMap<>();
-        Map<UUID, Part> byIndex = new HashMap<>();
         boolean anyInvalid = false;
         for (BulkItem item : items) {
             switch (item) {
                 case BulkItem.Valid(var _, String index, Write write) ->
-                    parts.computeIfAbsent(index, name -> partFor(request, name, byIndex))
-                            .writes
-                            .add(write);
+                    parts.computeIfAbsent(index, _ -> new Part()).writes.add(write);
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
         // On a busy node hundreds of bulks can find room at once, before any of them is under way.
         judgedBy.ifPresent(documents::requireRoom);
-        parts.values().stream().distinct().forEach(part -> part.send(request));
+        parts.forEach((name, part) -> part.send(name, request.caller()));
         parts.values().forEach(part -> part.results.join());
         if (refresh) {
             Refresh.await(
@@ -78,13 +68,6 @@ public final class BulkEndpoint {
                     parts.values().stream().flatMap(part -> part.index.stream()).toList());
         }
         boolean errors = anyInvalid || parts.values().stream().anyMatch(Part::hasFailures);
-        if (errors) {
-            refusedItems.increment((double) parts.values().stream()
-                    .distinct()
-                    .flatMap(part -> part.results.join().stream())
-                    .filter(result -> result instanceof WriteResult.Failed failure && WriteJson.status(failure) >= 429)
-                    .count());
-        }
         long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
@@ -97,18 +80,6 @@ public final class BulkEndpoint {
             json.writeEndArray();
             json.writeEndObject();
         });
-    }
-
-    /** An index and its aliases share a part, so that the writes to one document stay in order. */
-    private Part partFor(Request request, String name, Map<UUID, Part> byIndex) {
-        Part part = new Part();
-        try {
-            part.index = Optional.of(targets.resolve(request, name));
-            return byIndex.computeIfAbsent(part.index.get().uuid(), _ -> part);
-        } catch (CutlineException | CompletionException e) {
-            part.unresolved = e;
-            return part;
-        }
     }
 
     private static void writeItem(JsonGenerator json, BulkItem item, Map<String, Part> parts) throws IOException {
@@ -145,14 +116,12 @@ public final class BulkEndpoint {
         private final List<Write> writes = new ArrayList<>();
         private Optional<IndexInfo> index = Optional.empty();
         private CompletableFuture<List<WriteResult>> results;
-        /** Why there is no index, or null. */
-        private RuntimeException unresolved;
-
         private int reported;
 
-        void send(Request request) {
+        void send(String name, Caller caller) {
             try {
-                index = Optional.of(targets.withNewFields(request, index.orElseThrow(() -> unresolved), writes));
+                caller.require(Right.WRITE, name);
+                index = Optional.of(documents.resolve(name).join());
                 results = documents.write(index.get(), writes).exceptionally(this::allFailed);
             } catch (CutlineException | CompletionException e) {
                 results = CompletableFuture.completedFuture(allFailed(e));

@@ -6,13 +6,12 @@ import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.server.http.Json;
 import io.cutline.server.net.Budget;
+import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -24,9 +23,6 @@ import java.util.Optional;
 final class BulkParser {
     /** Roughly what the objects for an item and its result weigh. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
-
-    /** Far more than any action needs. Parsing a line takes several times its size. */
-    private static final int MAX_ACTION_BYTES = 64 << 10;
 
     private final byte[] body;
     private final String defaultIndex;
@@ -45,7 +41,8 @@ final class BulkParser {
         List<BulkItem> items = new ArrayList<>();
         while (parser.nextLine()) {
             if (!parser.lineIsBlank()) {
-                items.add(parser.item(memory));
+                memory.grow(ITEM_OVERHEAD_BYTES);
+                items.add(parser.item());
             }
         }
         if (items.isEmpty()) {
@@ -54,50 +51,26 @@ final class BulkParser {
         return items;
     }
 
-    /** The index of the first item, at the cost of its action line alone. Empty if that is faulty. */
+    /** The index of the first item, at the cost of that item alone. Empty if it is faulty. */
     static Optional<String> firstIndex(byte[] body, String defaultIndex) {
         BulkParser parser = new BulkParser(body, defaultIndex);
         while (parser.nextLine()) {
             if (!parser.lineIsBlank()) {
-                return parser.indexOfAction();
+                return parser.item() instanceof BulkItem.Valid valid ? Optional.of(valid.index()) : Optional.empty();
             }
         }
         return Optional.empty();
     }
 
-    private Optional<String> indexOfAction() {
-        try (JsonParser line = actionLine()) {
-            action(line);
-            Header header = new Header(defaultIndex);
-            header.read(line);
-            return Optional.of(header.index);
-        } catch (IOException | CutlineException _) {
-            return Optional.empty();
-        }
-    }
-
-    private BulkItem item(Budget.Share memory) {
-        try (JsonParser line = actionLine()) {
-            Action action = action(line);
+    private BulkItem item() {
+        try (JsonParser line = Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
+            String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
+            Action action = Action.labelled(label).orElseThrow(this::noAction);
             boolean hasSource = action != Action.DELETE && nextLine();
-            // The item keeps a copy of its document.
-            memory.grow(ITEM_OVERHEAD_BYTES + (hasSource ? lineEnd - lineStart : 0));
             return item(action, line, hasSource ? lineBytes() : new byte[0]);
         } catch (IOException _) {
             throw noAction();
         }
-    }
-
-    private JsonParser actionLine() throws IOException {
-        if (lineEnd - lineStart > MAX_ACTION_BYTES) {
-            throw noAction();
-        }
-        return Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart);
-    }
-
-    private Action action(JsonParser line) throws IOException {
-        String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
-        return Action.labelled(label).orElseThrow(this::noAction);
     }
 
     private BulkItem item(Action action, JsonParser line, byte[] source) {
@@ -108,7 +81,7 @@ final class BulkParser {
                 throw ErrorCode.BAD_REQUEST.error(action.label(), " must be followed by a line with a document");
             }
             return new BulkItem.Valid(
-                    action, header.index, action.toWrite(Optional.ofNullable(header.id), source, header.conditions()));
+                    action, header.index, action.toWrite(Optional.ofNullable(header.id), source, header.expected()));
         } catch (CutlineException e) {
             return new BulkItem.Invalid(
                     action, header.index, header.id, new WriteResult.Failed(e.code(), e.getMessage()));
@@ -149,8 +122,8 @@ final class BulkParser {
     private static final class Header {
         private String index;
         private String id;
-        /** Most actions have none. */
-        private Map<String, String> conditions = Map.of();
+        private String ifSeqNo;
+        private String ifTerm;
 
         Header(String defaultIndex) {
             index = defaultIndex;
@@ -180,22 +153,16 @@ final class BulkParser {
             }
         }
 
-        Conditions conditions() {
-            return conditions.isEmpty()
-                    ? Conditions.NONE
-                    : Conditions.of(key -> Optional.ofNullable(conditions.get(key)));
+        Optional<Write.Expected> expected() {
+            return Action.expected(Optional.ofNullable(ifSeqNo), Optional.ofNullable(ifTerm));
         }
 
         private void set(String key, String value) {
             switch (key) {
                 case "_index" -> index = value;
                 case "_id" -> id = value;
-                case Conditions.IF_SEQ_NO, Conditions.IF_TERM, Conditions.VERSION, Conditions.VERSION_TYPE -> {
-                    conditions = new HashMap<>(conditions);
-                    conditions.put(key, value);
-                }
-                // An id is unique in its index, and alone decides the shard.
-                case "routing" -> {}
+                case "if_seq_no" -> ifSeqNo = value;
+                case "if_primary_term" -> ifTerm = value;
                 // There is only one type, and an update is atomic in its shard, so it has no conflict to retry.
                 case "_type", "retry_on_conflict" -> {}
                 default -> throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in an action");

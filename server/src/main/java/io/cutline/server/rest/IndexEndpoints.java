@@ -2,11 +2,8 @@ package io.cutline.server.rest;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
-import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.state.Admin;
-import io.cutline.cluster.state.AliasChange;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
@@ -15,8 +12,6 @@ import io.cutline.server.http.Json;
 import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
-import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 
 /** Creating, reading and deleting indices and changing their mappings and settings. */
@@ -32,8 +27,8 @@ public final class IndexEndpoints {
     public void addTo(Router router) {
         Router readers = router.needing(Right.READ);
         Router admins = router.needing(Right.ADMIN);
-        admins.add("PUT", "/{index}", this::create, "dry_run");
-        readers.add("GET", "/{index}", request -> describe(request, "aliases", "mappings", "settings"));
+        admins.add("PUT", "/{index}", this::create);
+        readers.add("GET", "/{index}", request -> describe(request, "mappings", "settings"));
         admins.add("DELETE", "/{index}", this::delete, "ignore_unavailable");
         readers.add("GET", "/{index}/_mapping", request -> describe(request, "mappings"));
         admins.add("PUT POST", "/{index}/_mapping", this::putMapping);
@@ -44,20 +39,11 @@ public final class IndexEndpoints {
 
     private Reply create(Request request) {
         ObjectNode body = request.json();
-        Json.allowOnly(body, "an index", "settings", "mappings", "aliases");
+        Json.allowOnly(body, "an index", "settings", "mappings");
         String name = request.segment("index");
-        Mapping mapping = Mapping.EMPTY
-                .with(MappingJson.parse(body.path("mappings"), Mapping.EMPTY))
-                .keepingDeletes(
-                        SettingsJson.keepDeletesMillis(body.path("settings")).orElse(0));
-        IndexSettings settings = SettingsJson.parse(body.path("settings"));
-        List<AliasChange> aliases = AliasEndpoints.parse(request, name, body.path("aliases"));
-        if (request.param("dry_run").filter(value -> !value.equals("false")).isPresent()) {
-            IndexRules.checkName(name);
-            IndexRules.checkFields(mapping);
-            return Reply.of(200, Json.object().put("acknowledged", false).put("dry_run", true));
-        }
-        admin.createIndex(name, settings, mapping, aliases).join();
+        Mapping mapping = Mapping.EMPTY.with(MappingJson.parse(body.path("mappings")));
+        admin.createIndex(name, SettingsJson.parse(body.path("settings")), mapping)
+                .join();
         return Reply.of(
                 200,
                 Json.object()
@@ -67,9 +53,8 @@ public final class IndexEndpoints {
     }
 
     private Reply describe(Request request, String... parts) {
-        IndexInfo index = named(request, Right.READ);
+        IndexInfo index = documents.describe(request.segment("index")).join();
         ObjectNode description = Json.object();
-        description.set("aliases", AliasEndpoints.render(index.aliases()));
         description.set("mappings", MappingJson.render(index.mapping()));
         description.set("settings", SettingsJson.render(index));
         return Reply.of(200, Json.object().set(index.name(), description.retain(parts)));
@@ -89,31 +74,18 @@ public final class IndexEndpoints {
     }
 
     private Reply putMapping(Request request) {
-        IndexInfo index = named(request, Right.ADMIN);
-        admin.putMapping(index.name(), MappingJson.parse(request.json(), index.mapping()))
+        admin.putMapping(request.segment("index"), MappingJson.parse(request.json()))
                 .join();
         return Reply.acknowledged();
     }
 
     private Reply putSettings(Request request) {
-        IndexInfo index = named(request, Right.ADMIN);
-        OptionalLong keepDeletes = SettingsJson.keepDeletesMillis(request.json());
+        IndexInfo index = documents.describe(request.segment("index")).join();
         boolean forced = request.param("force").orElse("").equals("true");
-        SettingsJson.Change change = SettingsJson.change(request.json(), index);
-        change.replicas()
+        SettingsJson.changedReplicas(request.json(), index)
                 .ifPresent(replicas ->
                         admin.setReplicas(index.name(), replicas, forced).join());
-        change.groups()
-                .ifPresent(groups -> admin.setGroups(index.name(), groups).join());
-        keepDeletes.ifPresent(millis -> admin.keepDeletes(index.name(), millis).join());
         return Reply.acknowledged();
-    }
-
-    /** The route has checked the right to the name in the path, which may be an alias. */
-    private IndexInfo named(Request request, Right right) {
-        IndexInfo index = documents.describe(request.segment("index")).join();
-        request.caller().require(right, index.name());
-        return index;
     }
 
     private Reply acceptDataLoss(Request request) {

@@ -12,7 +12,6 @@ import io.cutline.server.http.Reply;
 import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import io.cutline.sql.CopyResult;
-import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -22,7 +21,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -98,11 +96,6 @@ public final class SqlEndpoint {
             throw ErrorCode.BAD_REQUEST.error(
                     "the query takes ", types.size(), " parameters, but ", params.size(), " were given");
         }
-        session.chargeParameters(IntStream.range(0, params.size())
-                .filter(i -> types.get(i).isArray())
-                .mapToLong(i ->
-                        DigitCount.bytesToRead(types.get(i), text(params.get(i)).length()))
-                .sum());
         DigitCount digits = new DigitCount();
         List<Object> values = IntStream.range(0, params.size())
                 .mapToObj(i -> params.get(i).isNull()
@@ -114,9 +107,6 @@ public final class SqlEndpoint {
             if (result instanceof CopyResult) {
                 throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
             }
-            if (result instanceof CursorCommand) {
-                throw ErrorCode.UNSUPPORTED.error("cursors need the PostgreSQL protocol; here, send the query alone");
-            }
             ResultJson.write(
                     json, result, session.timeZone(), body.path("explain_cut").asBoolean());
         }
@@ -124,13 +114,6 @@ public final class SqlEndpoint {
 
     /** An escape can spell half a surrogate pair, which would reach other nodes as a question mark, and match one. */
     private static String text(JsonNode value) {
-        if (value.isArray()) {
-            return value.valueStream()
-                    .map(item -> item.isNull()
-                            ? "NULL"
-                            : '"' + text(item).replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-                    .collect(Collectors.joining(",", "{", "}"));
-        }
         String text = value.asText();
         if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
             throw ErrorCode.INVALID_ENCODING.error("a string holds half of a surrogate pair");
@@ -138,11 +121,10 @@ public final class SqlEndpoint {
         return text;
     }
 
-    /** A parameter is typed as a literal would be, so a string, a null or an array takes its type from where it stands. */
+    /** A parameter is typed as a literal would be, so a string or a null takes its type from where it stands. */
     private static Type literalType(JsonNode param) {
-        if (param.isObject() || param.valueStream().anyMatch(JsonNode::isContainerNode)) {
-            throw ErrorCode.BAD_REQUEST.error(
-                    "a parameter must be a string, a number, a boolean, null, or an array of those");
+        if (param.isContainerNode()) {
+            throw ErrorCode.BAD_REQUEST.error("a parameter must be a string, a number, a boolean or null");
         }
         if (param.isIntegralNumber() && param.canConvertToLong()) {
             return param.canConvertToInt() ? Type.INTEGER : Type.BIGINT;

@@ -46,8 +46,6 @@ final class UpdateBody {
     private static byte[] slice(JsonParser parser, byte[] body) throws IOException {
         require(parser.isExpectedStartObjectToken(), "doc and upsert must be JSON objects");
         int start = (int) parser.currentLocation().getByteOffset() - 1;
-        // Finding duplicates here would keep every key. The shard finds them, and limits their number.
-        parser.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
         parser.skipChildren();
         return Arrays.copyOfRange(body, start, (int) parser.currentLocation().getByteOffset());
     }

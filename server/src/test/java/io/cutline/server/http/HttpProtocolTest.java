@@ -1,7 +1,6 @@
 package io.cutline.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.CutlineException;
@@ -9,7 +8,6 @@ import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
 import io.cutline.server.rest.SqlEndpoint;
-import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -54,8 +52,7 @@ class HttpProtocolTest {
                     }
                 }));
         new SqlEndpoint(sessions).addTo(router);
-        var protocol =
-                new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open(), AuditLog.OFF);
+        var protocol = new HttpProtocol(router, budget, new SimpleMeterRegistry(), new Authenticator.Open());
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,
@@ -84,18 +81,6 @@ class HttpProtocolTest {
                     return false;
                 }
             });
-        }
-    }
-
-    @Test
-    void aClientThatReadsSteadilyKeepsItsReplyHoweverLong() throws IOException, InterruptedException {
-        post("/long", "x".repeat(400 << 10));
-        for (int megabyte = 0; megabyte < 50; megabyte++) {
-            assertThat(socket.getInputStream().readNBytes(1 << 20).length).isEqualTo(1 << 20);
-            Thread.sleep(40);
-            try (Budget.Share other = budget.newShare()) {
-                assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
-            }
         }
     }
 

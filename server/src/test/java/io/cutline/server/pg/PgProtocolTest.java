@@ -7,7 +7,6 @@ import io.cutline.core.settings.NodeSetting;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
-import io.cutline.server.security.AuditLog;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -33,7 +32,7 @@ class PgProtocolTest {
 
     @BeforeEach
     void listen() throws IOException {
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty(), AuditLog.OFF);
+        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

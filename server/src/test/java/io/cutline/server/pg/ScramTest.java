@@ -7,7 +7,6 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
-import io.cutline.server.security.AuditLog;
 import io.cutline.server.security.Authority;
 import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;
@@ -75,7 +74,7 @@ class ScramTest implements Catalog {
 
     private int listen(Security secured) throws IOException {
         var protocol = new PgProtocol(
-                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured), AuditLog.OFF);
+                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured));
         return ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,

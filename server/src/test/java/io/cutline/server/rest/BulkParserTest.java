@@ -39,7 +39,7 @@ class BulkParserTest {
                 "{\"index\":{\"_id\":\"\"}}\n{}",
                 "{\"index\":{\"_id\":\"\\ud800\"}}\n{}",
                 "{\"index\":{\"_id\":[1]}}\n{}",
-                "{\"index\":{\"_id\":\"1\",\"pipeline\":\"p\"}}\n{}",
+                "{\"index\":{\"_id\":\"1\",\"routing\":\"r\"}}\n{}",
                 "{\"index\":{\"_id\":\"1\",\"if_seq_no\":1}}\n{}",
                 "{\"index\":{\"_id\":\"1\"\n{\"delete\":{\"_id\":\"a source that looks like an action\"}}",
                 "{\"index\":{},\"delete\":{}}\n{}",
@@ -72,22 +72,8 @@ class BulkParserTest {
                 .hasMessageStartingWith("line 2 should name an action");
     }
 
-    @Test
-    void theCopiesOfDocumentsAreCharged() {
-        String bulk = ("{\"index\":{}}\n" + " ".repeat(1 << 20) + "{}\n").repeat(21);
-        assertThatThrownBy(() -> parse(bulk)).hasMessageContaining("cutline.memory");
-    }
-
-    @Test
-    void anUpdatesKeysAreNotKeptWhileItIsSkipped() {
-        // Were they, this duplicate would be found here. It is the shard that refuses it.
-        String update = "{\"update\":{\"_id\":\"1\"}}\n{\"doc\":{\"a\":{\"b\":1,\"b\":2}}%s}\n";
-        assertThat(parse(update.formatted(""))).doesNotContain("400");
-        assertThat(parse(update.formatted(",\"doc\":{}"))).containsExactly("400");
-    }
-
     private static List<String> parse(String body) {
-        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(20 << 20).newShare())
+        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare())
                 .stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->

@@ -3,14 +3,9 @@ package io.cutline.shard.column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The codes and postings of one field in one memtable or segment. Any thread may ask, and the first to ask builds. */
 public final class CachedColumn {
-    /** Sorting a column costs about as much as scanning it so many times. */
-    private static final int SCANS_PER_SORT = 8;
-
     private final ColumnCache cache;
     private final SharedField field;
     private final ColumnSource source;
@@ -21,11 +16,10 @@ public final class CachedColumn {
 
     private volatile long usedAtTick;
     private volatile long postingsUsedAtTick;
-    private final AtomicLong avoidableRows = new AtomicLong();
     private boolean codesWereShed;
     private boolean postingsWereShed;
     private Codes.Builder codesBuilder;
-    private ChainedPostings.Builder postingsBuilder;
+    private Postings.Builder postingsBuilder;
     private volatile long chargedBytes;
     private boolean released;
 
@@ -74,21 +68,6 @@ public final class CachedColumn {
         return known;
     }
 
-    /** Says that a scan for a range visited so many rows, most of which postings would have spared it. */
-    public void noteAvoidable(long rows) {
-        avoidableRows.addAndGet(rows);
-    }
-
-    /** A segment's postings, if it has them, or once the scans without them have cost as much as they will. */
-    public Optional<SortedPostings> postingsForRanges() {
-        boolean pays = avoidableRows.get() >= (long) SCANS_PER_SORT * source.rows();
-        return source.isSealed()
-                        && (postings != null || pays)
-                        && postings(source.rows()) instanceof SortedPostings sorted
-                ? Optional.of(sorted)
-                : Optional.empty();
-    }
-
     /** The source has left the shard. Readers that still hold it keep the arrays, outside the budget. */
     synchronized void release() {
         released = true;
@@ -123,7 +102,7 @@ public final class CachedColumn {
             throw new UncheckedIOException(e);
         }
         codesBuilder = sealed ? null : builder;
-        codes = sealed ? builder.pack() : builder.build();
+        codes = builder.build();
         charge();
         return codes;
     }
@@ -131,10 +110,10 @@ public final class CachedColumn {
     private synchronized Postings buildPostings() {
         Codes column = buildCodes();
         if (column != null && (postings == null || postings.rows() < column.size())) {
-            if (codesBuilder != null && postingsBuilder == null) {
-                postingsBuilder = new ChainedPostings.Builder(column.dictionary());
-            }
-            postings = codesBuilder == null ? SortedPostings.of(column) : postingsBuilder.catchUp(column);
+            Postings.Builder builder =
+                    postingsBuilder != null ? postingsBuilder : new Postings.Builder(column.dictionary());
+            postingsBuilder = codesBuilder == null ? null : builder;
+            postings = builder.catchUp(column);
             charge();
         }
         return postings;
@@ -144,7 +123,7 @@ public final class CachedColumn {
     synchronized void moveOffHeap(OffHeapCache offHeapCache) {
         if (codes != null && source.isSealed() && !released && offHeapCache.hasRoomFor(chargedBytes)) {
             codes = codes.offHeap(offHeapCache);
-            postings = postings instanceof SortedPostings sorted ? sorted.offHeap(offHeapCache) : postings;
+            postings = postings == null ? null : postings.offHeap(offHeapCache);
             charge();
         }
     }
@@ -170,7 +149,6 @@ public final class CachedColumn {
     }
 
     synchronized void evict() {
-        avoidableRows.set(0);
         codes = null;
         postings = null;
         codesBuilder = null;

@@ -50,21 +50,6 @@ final class Utf8Values {
         return new String(page(code), start, known[code] - start, StandardCharsets.UTF_8);
     }
 
-    /** The values of some codes, side by side. It writes their lengths. */
-    byte[] copy(int[] codes, int[] lengths) {
-        int[] known = ends;
-        int total = 0;
-        for (int i = 0; i < codes.length; i++) {
-            lengths[i] = known[codes[i]] - start(known, codes[i]);
-            total = Math.addExact(total, lengths[i]);
-        }
-        byte[] all = new byte[total];
-        for (int i = 0, at = 0; i < codes.length; at += lengths[i++]) {
-            System.arraycopy(page(codes[i]), start(known, codes[i]), all, at, lengths[i]);
-        }
-        return all;
-    }
-
     boolean equals(int code, BytesRef value) {
         int[] known = ends;
         return Arrays.equals(

@@ -15,22 +15,17 @@ public final class Change {
     public static final long NO_ROW = -1;
 
     private static final int WIDE_BYTES = 16 << 10;
-    private static final int OWN_BYTES = 80;
 
     private final long seqNo;
     private final long superseded;
     private final Document added;
     private final Mapping mapping;
-    /** What this and all the changes before it take of the heap. */
-    private final long bytesThrough;
-
     private volatile Change next;
 
     /** Null unless this stands in for a change whose document is too wide to keep. */
     private WeakReference<Change> standsFor;
 
-    private Change(long seqNo, long superseded, Document added, Mapping mapping, long bytesThrough) {
-        this.bytesThrough = bytesThrough;
+    private Change(long seqNo, long superseded, Document added, Mapping mapping) {
         this.seqNo = seqNo;
         this.superseded = superseded;
         this.added = added;
@@ -39,7 +34,7 @@ public final class Change {
 
     /** Stands for all that a shard held when it opened. */
     public static Change through(long seqNo) {
-        return new Change(seqNo, NO_ROW, null, Mapping.EMPTY, 0);
+        return new Change(seqNo, NO_ROW, null, Mapping.EMPTY);
     }
 
     /**
@@ -47,8 +42,7 @@ public final class Change {
      * A wide one is not reachable from the result, or every shard would keep its last for as long as it is idle.
      */
     public Change then(long supersededSeqNo, Document document, Mapping writtenUnder) {
-        long bytes = bytesThrough + OWN_BYTES + (document == null ? 0 : document.sizeInBytes());
-        Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder, bytes);
+        Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder);
         next = following;
         Change original = standsFor == null ? null : standsFor.get();
         if (original != null) {
@@ -57,7 +51,7 @@ public final class Change {
         if (document == null || document.sizeInBytes() <= WIDE_BYTES) {
             return following;
         }
-        Change standIn = new Change(following.seqNo, NO_ROW, null, Mapping.EMPTY, bytes);
+        Change standIn = through(following.seqNo);
         standIn.standsFor = new WeakReference<>(following);
         return standIn;
     }
@@ -65,11 +59,6 @@ public final class Change {
     /** Null until there is one. */
     public Change next() {
         return next;
-    }
-
-    /** How much of the heap is kept by holding on to an earlier change of the same shard. */
-    public long bytesSince(Change earlier) {
-        return bytesThrough - earlier.bytesThrough;
     }
 
     public long seqNo() {
@@ -97,7 +86,7 @@ public final class Change {
             return column.equals(Column.SEQ_NO) ? seqNo : shard;
         }
         int position = Document.position(mapping, column.name());
-        return position >= 0 && !column.type().isArray()
+        return position >= 0
                 ? added.value(position)
                 : DocumentParser.readerOf(column).apply(BytesRef.deepCopyOf(added.source()).bytes);
     }

@@ -1,7 +1,6 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.data.SqlArray;
 import io.cutline.shard.Version;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,8 +11,7 @@ import org.apache.lucene.util.BytesRef;
 /**
  * One version of a document, before it is flushed. It outlives several collections, whose pauses go by the number of
  * objects that they copy, so it is packed into one array: the version, the number of cells, where each cell ends, and the
- * cells. Those are the id, the source and the values. A value is a tag and its bytes, or nothing for null or an array,
- * which is read from the source.
+ * cells. Those are the id, the source and the values. A value is a tag and its bytes, or nothing for null.
  */
 public final class Document {
     private static final int CELL_COUNT_AT = 3 * Long.BYTES;
@@ -39,7 +37,7 @@ public final class Document {
             if (values[i] instanceof String text) {
                 texts[i] = text.getBytes(StandardCharsets.UTF_8);
                 size += 1 + texts[i].length;
-            } else if (values[i] != null && !(values[i] instanceof SqlArray)) {
+            } else if (values[i] != null) {
                 size += 1 + Long.BYTES;
             }
         }
@@ -54,7 +52,6 @@ public final class Document {
         for (int i = 0; i < values.length; i++) {
             switch (values[i]) {
                 case null -> {}
-                case SqlArray _ -> {}
                 case String _ -> out.put(TEXT).put(texts[i]);
                 case Double number -> out.put(DOUBLE).putDouble(number);
                 case Boolean flag -> out.put(BOOLEAN).putLong(flag ? 1 : 0);
@@ -112,13 +109,6 @@ public final class Document {
             case BOOLEAN -> longAt(tagAt + 1) != 0;
             default -> longAt(tagAt + 1);
         };
-    }
-
-    /** A value that is a text, as UTF-8. It shares the document's memory. */
-    BytesRef textBytes(int position) {
-        int tagAt = start(cellOf(position));
-        assert packed[tagAt] == TEXT;
-        return new BytesRef(packed, tagAt + 1, end(cellOf(position)) - tagAt - 1);
     }
 
     String sourceText() {

@@ -1,9 +1,8 @@
 package io.cutline.shard.part;
 
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.settings.NodeSetting;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -33,9 +31,7 @@ public final class Memtable extends Part {
     private final List<Document> tombstones = new ArrayList<>();
 
     private final Map<String, MemtableTerms> terms = new ConcurrentHashMap<>();
-    /** Null once discarded. */
     private volatile Document[] documents = new Document[16];
-
     private volatile int rows;
     private volatile Mapping mapping = Mapping.EMPTY;
     private volatile long bytes;
@@ -68,32 +64,12 @@ public final class Memtable extends Part {
         bytes = bytes() + BYTES_PER_ENTRY + document.sizeInBytes();
     }
 
-    /** Frees the rows of a memtable that has been flushed. Whoever still reads one gets OVERLOADED. */
-    public void discard() {
-        documents = null;
-        terms.clear();
-    }
-
-    private Document[] documents() {
-        Document[] kept = documents;
-        if (kept == null) {
-            throw ErrorCode.OVERLOADED.error(
-                    "slow scans held more of the recent writes than ", NodeSetting.MEMORY.key(), " allows; try again");
-        }
-        return kept;
-    }
-
     private Document entry(int entry) {
         return entry >= 0 ? documents[entry] : tombstones.get(~entry);
     }
 
     private static Newest.Tombstone unpack(Document tombstone) {
         return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
-    }
-
-    /** The newest that any of its rows was written under. */
-    public Mapping mapping() {
-        return mapping;
     }
 
     /** About how much heap the writes take. 0 only if there is none. */
@@ -105,21 +81,14 @@ public final class Memtable extends Part {
         return all;
     }
 
-    /**
-     * The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped.
-     *
-     * @param makeRoom is given each row's size before the row is decoded
-     */
-    public Iterator<List<IndexableField>> toLucene(IntConsumer makeRoom) {
+    /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
+    public Iterator<List<IndexableField>> toLucene() {
         Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
                 .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
                 .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = new SegmentLayout(mapping);
-        Stream<List<IndexableField>> decoded = Arrays.stream(documents, 0, rows).map(document -> {
-            makeRoom.accept(document.sizeInBytes());
-            return layout.fields(document);
-        });
-        return Stream.concat(decoded, standing.map(layout::fields)).iterator();
+        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), standing.map(layout::fields))
+                .iterator();
     }
 
     @Override
@@ -134,17 +103,7 @@ public final class Memtable extends Part {
 
     @Override
     public long seqNo(int row) {
-        return documents()[row].seqNo();
-    }
-
-    @Override
-    public Codes seqNos() {
-        int count = rows;
-        Codes.Builder numbers = new Codes.Builder(count, null);
-        for (int row = 0; row < count; row++) {
-            numbers.add(seqNo(row));
-        }
-        return numbers.pack();
+        return documents[row].seqNo();
     }
 
     @Override
@@ -181,7 +140,7 @@ public final class Memtable extends Part {
 
     @Override
     Sources sources() {
-        return row -> BytesRef.deepCopyOf(documents()[row].source()).bytes;
+        return row -> BytesRef.deepCopyOf(documents[row].source()).bytes;
     }
 
     @Override
@@ -189,7 +148,7 @@ public final class Memtable extends Part {
         IntFunction<Object> values = values(column);
         int cell = cellOf(column);
         for (int i = 0; i < count; i++) {
-            if (!admits.test(documents()[picked[i]].sizeOfCell(cell))) {
+            if (!admits.test(documents[picked[i]].sizeOfCell(cell))) {
                 return i;
             }
             into[offset + i] = values.apply(picked[i]);
@@ -208,8 +167,7 @@ public final class Memtable extends Part {
     public boolean hasTerms(String column) {
         Mapping known = mapping;
         int position = Document.position(known, column);
-        return isId(column)
-                || (position >= 0 && known.fields().get(position).type().isFullText());
+        return isId(column) || (position >= 0 && known.fields().get(position).type() == FieldType.TEXT);
     }
 
     @Override
@@ -231,7 +189,7 @@ public final class Memtable extends Part {
 
     /** The column's value by row, for the rows there are now. */
     private IntFunction<Object> values(String column) {
-        Document[] known = documents();
+        Document[] known = documents;
         if (column.equals(Column.SOURCE.name())) {
             return row -> known[row].sourceText();
         }

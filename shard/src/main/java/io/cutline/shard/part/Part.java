@@ -1,7 +1,6 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
-import io.cutline.core.data.SqlArray;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
@@ -40,9 +39,6 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     public abstract long seqNo(int row);
 
-    /** The numbers of the rows so far. */
-    public abstract Codes seqNos();
-
     /** How many rows have a number of at most {@code seqNo}. */
     public abstract int rowsThrough(long seqNo);
 
@@ -55,19 +51,19 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
 
     abstract Sources sources() throws IOException;
 
-    /** How many rows, from the first, have the column only in their sources: all for an array, or those written before it was mapped. */
+    /** How many rows, from the first, were written before the column was mapped, and so have it only in their sources. */
     public final int rowsBefore(Column column) {
         if (Column.HIDDEN.contains(column)) {
             return 0;
         }
         OptionalLong first = history.firstSeqNo(column.name());
-        if (first.isEmpty() || column.type().isArray()) {
+        if (first.isEmpty()) {
             return rows();
         }
         return first.getAsLong() == 0 ? 0 : rowsThrough(first.getAsLong() - 1);
     }
 
-    /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text, keyword or array field, and rows that rise. */
+    /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text or keyword field, and rows that rise. */
     public final int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
             throws IOException {
         int earlier = rowsBefore(column);
@@ -84,14 +80,6 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                 return read;
             }
             into[offset + read] = reader.apply(source);
-            if (into[offset + read] instanceof SqlArray array) {
-                // Short elements take far more than their text. The row is kept even if it fills the batch.
-                var _ = admits.test(
-                        (int) Math.min(Integer.MAX_VALUE, array.elements().sizeInBytes() / 2));
-            }
-        }
-        if (read == count) {
-            return read;
         }
         return read
                 + readStoredText(
@@ -126,7 +114,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             }
             return true;
         }
-        if (column.equals(Column.SOURCE) || column.fullText() || column.type().isArray() || hasTerms(column.name())) {
+        if (column.equals(Column.SOURCE) || column.fullText() || hasTerms(column.name())) {
             return false;
         }
         return loadFromSources(column, Math.min(rows, rowsBefore(column)), into) && loadField(column, rows, into);

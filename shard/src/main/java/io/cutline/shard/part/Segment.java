@@ -1,6 +1,5 @@
 package io.cutline.shard.part;
 
-import io.cutline.core.data.CodedText;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Values;
@@ -11,8 +10,6 @@ import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.RowSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -59,7 +56,7 @@ public final class Segment extends Part {
         this.ids = reader.terms(SegmentLayout.ID).iterator();
         Codes.Builder numbers = new Codes.Builder(rows, null);
         loadNumbers(DocValues.getNumeric(reader, SegmentLayout.SEQ_NO), numbers);
-        this.seqNos = numbers.pack();
+        this.seqNos = numbers.build();
     }
 
     public String name() {
@@ -96,11 +93,6 @@ public final class Segment extends Part {
     @Override
     public long seqNo(int row) {
         return seqNos.get(row);
-    }
-
-    @Override
-    public Codes seqNos() {
-        return seqNos;
     }
 
     @Override
@@ -191,31 +183,6 @@ public final class Segment extends Part {
         return Optional.of(passing);
     }
 
-    /** Both ends count. Empty if there are more than {@code most}, and wherever {@link #testKeywords} is. */
-    public Optional<List<Object>> keywordsBetween(Column column, BytesRef low, BytesRef high, int most)
-            throws IOException {
-        if (isStoredByRow(column.name()) || rowsBefore(column) > 0) {
-            return Optional.empty();
-        }
-        SortedDocValues values = DocValues.getSorted(reader, SegmentLayout.nameOf(column.name()));
-        int lowAt = values.lookupTerm(low);
-        int highAt = values.lookupTerm(high);
-        int first = lowAt < 0 ? ~lowAt : lowAt;
-        int end = highAt < 0 ? ~highAt : highAt + 1;
-        if (end - first > most) {
-            return Optional.empty();
-        }
-        List<Object> keywords = new ArrayList<>();
-        for (int ordinal = first; ordinal < end; ordinal++) {
-            BytesRef keyword = values.lookupOrd(ordinal);
-            if (keyword.length > CodedText.LONGEST) {
-                return Optional.empty();
-            }
-            keywords.add(keyword.utf8ToString());
-        }
-        return Optional.of(keywords);
-    }
-
     @Override
     public boolean hasTerms(String column) {
         return !column.equals(SegmentLayout.SOURCE) && isStoredByRow(column);
@@ -256,7 +223,7 @@ public final class Segment extends Part {
     boolean loadField(Column column, int size, Codes.Builder into) throws IOException {
         String name = SegmentLayout.nameOf(column.name());
         if (column.type() == Type.TEXT) {
-            return loadKeywords(name, into);
+            return loadKeywords(DocValues.getSorted(reader, name), into);
         }
         loadNumbers(DocValues.getNumeric(reader, name), into);
         return true;
@@ -272,10 +239,9 @@ public final class Segment extends Part {
         }
     }
 
-    private boolean loadKeywords(String name, Codes.Builder into) throws IOException {
-        SortedDocValues values = DocValues.getSorted(reader, name);
+    private boolean loadKeywords(SortedDocValues values, Codes.Builder into) throws IOException {
         int[] codes = new int[values.getValueCount()];
-        if (!ClusteredKeywords.intern(reader, name, into.dictionary(), codes)) {
+        if (!into.dictionary().internAll(values.termsEnum(), codes)) {
             return false;
         }
         for (int row = into.size(); row < rows; row++) {

@@ -67,9 +67,9 @@ public final class SegmentLayout {
             switch (document.value(position)) {
                 case null -> {}
                 case String text
-                when type.isFullText() -> {
+                when type == FieldType.TEXT -> {
                     fields.add(new Field(name, text, WORDS));
-                    fields.add(new BinaryDocValuesField(name, document.textBytes(position)));
+                    fields.add(new BinaryDocValuesField(name, new BytesRef(text)));
                 }
                 case String keyword -> fields.add(new SortedDocValuesField(name, new BytesRef(keyword)));
                 case Object value -> fields.add(new NumericDocValuesField(name, Coding.of(value)));

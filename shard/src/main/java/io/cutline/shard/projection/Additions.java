@@ -1,7 +1,7 @@
 package io.cutline.shard.projection;
 
-import io.cutline.shard.column.ChainedPostings;
 import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.EndVersions;
@@ -9,14 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.lucene.util.ArrayUtil;
 
 /** The rows written since a projection was sorted, in order of arrival. For one thread at a time. */
 final class Additions {
     private static final int EXPECTED_ROWS = 64;
 
-    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}, and its stamp. */
-    private static final int TRACKING_BYTES_PER_ROW = 14;
+    /** A row's entry in {@link RowsBySeqNo} and in {@link EndVersions}. */
+    private static final int TRACKING_BYTES_PER_ROW = 12;
 
     private final SharedField key;
     private final Members members;
@@ -25,32 +24,27 @@ final class Additions {
     private final Map<SharedField, Texts> texts = new HashMap<>();
     private final Codes.Builder origins = new Codes.Builder(EXPECTED_ROWS, null);
     private final EndVersions endVersions = new EndVersions();
-    private final ChainedPostings.Builder postings;
-    /** A snapshot may keep an older copy, which lacks only stamps that are later than any of its readers. */
-    private char[] stamps = {};
-
+    private final Postings.Builder postings;
     private long bytes;
 
     /** Holds the same columns as the sorted run, in the same way. */
-    Additions(Members members, Run sorted, SharedField key) {
-        this.members = members;
+    Additions(SortedRun sorted, SharedField key) {
+        members = sorted.members();
         rowsByMember =
                 Stream.generate(() -> new RowsBySeqNo(0)).limit(members.size()).toList();
         this.key = key;
         sorted.codes().forEach((field, like) -> codes.put(field, new Codes.Builder(EXPECTED_ROWS, like.dictionary())));
         sorted.texts().keySet().forEach(field -> texts.put(field, new Texts(EXPECTED_ROWS)));
-        postings = new ChainedPostings.Builder(codes.get(key).dictionary());
+        postings = new Postings.Builder(codes.get(key).dictionary());
     }
 
-    int size() {
-        return origins.size();
+    LiveRows liveRows() {
+        return new LiveRows(origins.size(), endVersions.copyOfBits());
     }
 
     /** A member's write with the number {@code at} ended its row with the number {@code seqNo}, which was added here. */
-    void end(int member, long seqNo, long at, char epoch) {
-        int row = rowsByMember.get(member).find(seqNo);
-        endVersions.mark(row, at);
-        stamps[row] = epoch;
+    void end(int member, long seqNo, long at) {
+        endVersions.mark(rowsByMember.get(member).find(seqNo), at);
     }
 
     /** False if a dictionary has no room for the row, and then nothing more may be added. */
@@ -64,37 +58,23 @@ final class Additions {
         texts.forEach((field, column) -> column.add((String) change.value(field.column(), shard)));
         rowsByMember.get(member).add(change.seqNo(), origins.size());
         origins.add(Origins.among(members.size()).pack(member, change.seqNo()));
-        stamps = ArrayUtil.grow(stamps, size());
         return true;
     }
 
     /** The rows so far, which any thread may read while more are added. */
-    Run snapshot() {
+    AddedRun snapshot() {
         Map<SharedField, Codes> built = new HashMap<>();
         codes.forEach((field, builder) -> built.put(field, builder.build()));
         Map<SharedField, Texts> textsSoFar = new HashMap<>();
         texts.forEach((field, column) -> textsSoFar.put(field, column.snapshot()));
-        ChainedPostings chains = postings.catchUp(built.get(key));
+        Postings chains = postings.catchUp(built.get(key));
         Codes rowOrigins = origins.build();
         bytes = built.values().stream().mapToLong(Codes::bytes).sum()
                 + chains.bytes()
                 + rowOrigins.bytes()
                 + texts.values().stream().mapToLong(Texts::bytes).sum()
                 + (long) TRACKING_BYTES_PER_ROW * origins.size();
-        Origins packed = Origins.among(members.size());
-        char[] stampsSoFar = stamps;
-        return new Run(
-                (keys, _, rows, take) -> chains.inOrderOf(keys, rows, take),
-                (rows, count, into) -> {
-                    for (int i = 0; i < count; i++) {
-                        into[i] = stampsSoFar[rows[i]];
-                    }
-                },
-                row -> packed.member(rowOrigins.get(row)),
-                row -> packed.seqNo(rowOrigins.get(row)),
-                endVersions,
-                built,
-                textsSoFar);
+        return new AddedRun(built, textsSoFar, rowOrigins, endVersions, chains);
     }
 
     /** As of the last snapshot. */

@@ -1,7 +1,6 @@
 package io.cutline.shard.projection;
 
 import io.cutline.core.memory.ChildPool;
-import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
 import io.cutline.shard.column.SharedField;
@@ -13,12 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 
 /** Some columns of a node's shards of an index, sorted by key at one moment and kept current from then on. Thread-safe. */
 final class Projection {
@@ -34,20 +30,15 @@ final class Projection {
     private static final int HEAP_BYTES_PER_ENDED_ROW = 24;
     private static final int ROWS_PER_HEAP_BYTE = 2;
 
-    interface Progress {
-        /** May let other work run, or give the build up. */
-        void made(LongSupplier bytesOfWaitingWrites) throws NoRoomException;
-    }
-
     /** What the shards had been written through when {@code added} was taken. */
-    private record Followed(long[] seqNos, Run added, long writes, long heapBytes) {}
+    private record Followed(long[] seqNos, AddedRun added, long writes, long heapBytes) {}
 
     /** What is so for every reader at or past some numbers. */
-    private record Past(long[] seqNos, int epoch, int addedRows) {}
+    private record Past(long[] seqNos, int epoch, LiveRows added) {}
 
+    private final Set<SharedField> fields;
     private final NativeMemory memory;
-    private final Sorter.Sorted sorted;
-    private final long sortedHeapBytes;
+    private final SortedRun sorted;
     private final Past asSorted;
     private final Change[] applied;
     private final Additions additions;
@@ -62,31 +53,20 @@ final class Projection {
     /** It stops at its highest value, which is never settled. */
     private char epoch = 1;
 
-    private Projection(Change[] at, SharedField key, Sorter.Sorted sorted, NativeMemory memory) {
+    private Projection(Change[] at, SharedField key, Set<SharedField> fields, SortedRun sorted, NativeMemory memory) {
+        this.fields = fields;
         this.sorted = sorted;
         this.memory = memory;
         applied = at;
-        asSorted = new Past(appliedSeqNos(), 0, 0);
-        sortedHeapBytes =
-                sorted.size() / ROWS_PER_HEAP_BYTE + sorted.positions().heapBytes();
+        asSorted = new Past(appliedSeqNos(), 0, new LiveRows(0));
         recent = asSorted;
         newest = asSorted;
-        additions = new Additions(members(), sorted.run(), key);
+        additions = new Additions(sorted, key);
         publish(0);
     }
 
-    /**
-     * Empty if a shard cannot be read, or if the key has no codes.
-     *
-     * @param progress is asked often, since the writes that arrive meanwhile wait on the heap
-     */
-    static Optional<Projection> build(
-            ProjectionMode mode,
-            Members members,
-            SharedField key,
-            Supplier<Set<SharedField>> fields,
-            ChildPool pool,
-            Progress progress)
+    /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
+    static Optional<Projection> build(Members members, SharedField key, Set<SharedField> fields, ChildPool pool)
             throws IOException, NoRoomException {
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
@@ -100,10 +80,9 @@ final class Projection {
                 }
                 readers.add((PartsReader) reader);
             }
-            built = new Sorter(
-                            mode, members, readers, pool, memory, () -> progress.made(() -> bytesWaiting(members, at)))
+            built = new Sorter(members, readers, pool, memory)
                     .sort(key, fields)
-                    .map(run -> new Projection(at, key, run, memory));
+                    .map(run -> new Projection(at, key, fields, run, memory));
             return built;
         } finally {
             readers.forEach(PartsReader::close);
@@ -113,41 +92,17 @@ final class Projection {
         }
     }
 
-    private static long bytesWaiting(Members members, Change[] at) {
-        long bytes = 0;
-        for (int member = 0; member < at.length; member++) {
-            bytes += members.get(member).lastChange().bytesSince(at[member]);
-        }
-        return bytes;
-    }
-
     boolean has(Collection<SharedField> needed) {
-        return sorted.fields().containsAll(needed);
-    }
-
-    /** False once a field's dictionary has been started afresh. It is then still right, but must be given keys as text. */
-    boolean sharesDictionaries() {
-        return sorted.run().codes().entrySet().stream()
-                .allMatch(column -> Objects.equals(
-                        column.getKey().dictionary(), column.getValue().dictionary()));
-    }
-
-    /** Whether lists of keys would read its rows in a much better order if they were sorted afresh. */
-    boolean isOutOfOrder(SharedField key, ProjectionMode mode) {
-        return KeyPlaces.repaysOrdering(key.dictionary(), sorted.translated(), mode);
-    }
-
-    int sortedRows() {
-        return sorted.size();
+        return fields.containsAll(needed);
     }
 
     Members members() {
-        return sorted.index().members();
+        return sorted.members();
     }
 
     /** Whether a scan of some of its groups visits only their rows. */
     boolean separatesGroups() {
-        return sorted.index().separatesGroups();
+        return sorted.ranges().partitions() == members().groups();
     }
 
     /** Empty if it has none of the readers' shards, if one of those readers is older than it is, or if it has been dropped. */
@@ -168,10 +123,8 @@ final class Projection {
         Past lately = recent;
         Past past = reaches(seqNos, lately.seqNos()) ? lately : asSorted;
         // Only its origin tells that an added row is of a shard that is not read.
-        int addedRows = selection.readsEveryMember() ? past.addedRows() : 0;
-        List<RunReader> runs = List.of(
-                new RunReader(known.added(), selection, past.epoch(), addedRows),
-                new RunReader(sorted.run(), selection, past.epoch(), sorted.size()));
+        LiveRows added = selection.readsEveryMember() ? past.added() : asSorted.added();
+        List<RunReader> runs = List.of(known.added().read(selection, added), sorted.read(selection, past.epoch()));
         return Optional.of(new ProjectedRows(runs, selection.others(), this::release));
     }
 
@@ -206,7 +159,7 @@ final class Projection {
             if (epoch < Character.MAX_VALUE) {
                 epoch++;
             }
-            newest = new Past(followed.seqNos(), epoch - 1, additions.size());
+            newest = new Past(followed.seqNos(), epoch - 1, additions.liveRows());
         }
     }
 
@@ -253,21 +206,17 @@ final class Projection {
     private boolean apply(int member, Change change) {
         assert Thread.holdsLock(this);
         if (change.superseded() > asSorted.seqNos()[member]) {
-            additions.end(member, change.superseded(), change.seqNo(), epoch);
+            additions.end(member, change.superseded(), change.seqNo());
         } else if (change.superseded() != Change.NO_ROW) {
-            int row = sorted.positions().find(member, change.superseded());
-            if (row != Positions.LEFT_OUT) {
-                sorted.run().endVersions().mark(row, change.seqNo());
-                sorted.table().setStamp(row, epoch);
-            }
+            sorted.end(member, change.superseded(), change.seqNo(), epoch);
         }
         return !change.addsRow() || additions.add(member, change);
     }
 
     private void publish(long writes) {
-        Run added = additions.snapshot();
-        long endsBytes = sortedHeapBytes
-                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.run().endVersions().count();
+        AddedRun added = additions.snapshot();
+        long endsBytes = sorted.size() / ROWS_PER_HEAP_BYTE
+                + (long) HEAP_BYTES_PER_ENDED_ROW * sorted.endVersions().count();
         followed = new Followed(appliedSeqNos(), added, writes, endsBytes + additions.bytes());
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.shard.scan;
 
 import io.cutline.core.memory.MemoryAccount;
+import io.cutline.shard.column.CodeReader;
 import io.cutline.shard.column.RowSet;
 import io.cutline.shard.column.SharedField;
 import java.util.function.Consumer;
@@ -41,9 +42,6 @@ interface RowTest {
         return null;
     }
 
-    /** Says that a scan had to visit so many of the slice's rows, which are more than a few thousand. */
-    default void noteVisited(long visited) {}
-
     /** About how many rows pass, and how to list exactly those. */
     record Shortcut(long rows, Consumer<RowSet> collect) {}
 
@@ -52,6 +50,19 @@ interface RowTest {
             rows[row - from] = row;
         }
         return to - from;
+    }
+
+    /** Keeps the rows that are NULL, or those that are not. */
+    static int keepByNull(CodeReader codes, boolean wanted, int[] rows, int count) {
+        if (!codes.hasNulls()) {
+            return wanted ? 0 : count;
+        }
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            rows[kept] = rows[i];
+            kept += codes.isNull(rows[i]) == wanted ? 1 : 0;
+        }
+        return kept;
     }
 
     /** The slow way, for text without codes. A value may be null. */

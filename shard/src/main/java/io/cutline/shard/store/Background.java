@@ -9,9 +9,6 @@ interface Background extends AutoCloseable {
     /** Apart from flushes, which must not wait behind a long merge. */
     void merge(Runnable task);
 
-    /** Starts long work that takes only the cores that queries leave idle. */
-    void whenIdle(Runnable task);
-
     @Override
     void close();
 }

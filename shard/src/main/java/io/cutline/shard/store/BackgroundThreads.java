@@ -1,7 +1,5 @@
 package io.cutline.shard.store;
 
-import io.cutline.core.cpu.CpuScheduler;
-import io.cutline.core.cpu.Priority;
 import io.cutline.core.rpc.ThreadScheduler;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
@@ -12,16 +10,6 @@ final class BackgroundThreads implements Background {
     private final ThreadScheduler clock = new ThreadScheduler("shard-clock");
     private final ExecutorService flushes = pool("shard-flush-");
     private final ExecutorService merges = pool("shard-merge-");
-    private final CpuScheduler cpu;
-
-    /** For a store that runs without a node. */
-    BackgroundThreads() {
-        this(new CpuScheduler(Runtime.getRuntime().availableProcessors()));
-    }
-
-    BackgroundThreads(CpuScheduler cpu) {
-        this.cpu = cpu;
-    }
 
     @Override
     public void everySecond(Runnable task) {
@@ -36,11 +24,6 @@ final class BackgroundThreads implements Background {
     @Override
     public void merge(Runnable task) {
         merges.execute(task);
-    }
-
-    @Override
-    public void whenIdle(Runnable task) {
-        cpu.executor(Priority.BACKGROUND).execute(task);
     }
 
     @Override

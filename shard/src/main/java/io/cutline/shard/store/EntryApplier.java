@@ -2,7 +2,6 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.memory.Workspace;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -23,15 +22,6 @@ final class EntryApplier {
      */
     private static final long MOST_REWRITTEN_BYTES = 12 << 20;
 
-    /** A document is decoded, at up to two bytes a character, and a long string in it passes through three more buffers. */
-    private static final long WORKING_BYTES_PER_BYTE = 10;
-
-    /** A sub-field has its own string, that as UTF-8, and a place in the row. */
-    private static final long BYTES_PER_COPIED_BYTE = 4;
-
-    private static final int WIDE_BYTES = 1 << 20;
-
-    private final Workspace workspace;
     private final View view;
     private final DocumentParser parser;
     private final long term;
@@ -39,18 +29,11 @@ final class EntryApplier {
     private Change lastChange;
     private long rewrittenBytes;
 
-    EntryApplier(
-            View view,
-            DocumentParser parser,
-            Progress before,
-            Change lastChange,
-            Shard.Stamp stamp,
-            Workspace workspace) {
-        this.workspace = workspace;
+    EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
-        this.progress = before.entering(stamp, parser.mapping().keepDeletesMillis());
+        this.progress = before.entering(stamp);
         this.lastChange = lastChange;
     }
 
@@ -69,7 +52,7 @@ final class EntryApplier {
             return switch (write) {
                 case Write.Index index -> {
                     check(index.id(), old, index.expected());
-                    yield put(index.id(), old, index.source(), numberAfter(index.id(), old, index.external()));
+                    yield put(index.id(), old, index.source());
                 }
                 case Write.Create create -> create(create, old);
                 case Write.Update update -> update(update, old);
@@ -86,24 +69,17 @@ final class EntryApplier {
                     create.id(),
                     "document already exists (current version [" + old.version().number() + "])");
         }
-        if (old != null && create.external().isPresent()) {
-            throw conflict(
-                    create.id(),
-                    "document was deleted (current version [" + old.version().number() + "])");
-        }
-        return put(create.id(), old, create.source(), numberAfter(create.id(), old, create.external()));
+        return put(create.id(), old, create.source());
     }
 
     private WriteResult update(Write.Update update, Newest old) throws IOException {
-        workspace.cover(WORKING_BYTES_PER_BYTE * update.doc().length);
         Patch patch = new Patch(update.doc());
         if (!(old instanceof Newest.Row) && update.upsert().isEmpty()) {
             throw ErrorCode.DOCUMENT_MISSING.error("[", update.id(), "]: document missing");
         }
         check(update.id(), old, update.expected());
-        long number = numberAfter(update.id(), old, Optional.empty());
         if (!(old instanceof Newest.Row row)) {
-            return put(update.id(), old, update.upsert().orElseThrow(), number);
+            return put(update.id(), old, update.upsert().orElseThrow());
         }
         if (rewrittenBytes > MOST_REWRITTEN_BYTES) {
             throw ErrorCode.OVERLOADED.error(
@@ -113,53 +89,31 @@ final class EntryApplier {
                     MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
-        byte[] before = narrowSourceOrRoom(row, update.doc().length);
-        before = before != null ? before : row.part().source(row.row());
+        byte[] before = row.part().source(row.row());
         rewrittenBytes += before.length;
         byte[] source = patch.applyTo(before);
-        return put(update.id(), old, source, parser.parsePatched(source, update.doc()), number);
-    }
-
-    /** Only reading a source tells its size. For a wide one this gives null, so as not to hold it while waiting for room. */
-    private byte[] narrowSourceOrRoom(Newest.Row row, int patchBytes) throws IOException {
-        byte[] source = row.part().source(row.row());
-        long bytes = source.length;
-        source = bytes > WIDE_BYTES ? null : source;
-        workspace.cover(workingBytes(bytes + patchBytes));
-        return source;
-    }
-
-    private long workingBytes(long sourceBytes) {
-        return (WORKING_BYTES_PER_BYTE + BYTES_PER_COPIED_BYTE * (parser.mostCopies() - 1)) * sourceBytes;
+        return put(update.id(), old, source, parser.parsePatched(source, update.doc()));
     }
 
     private WriteResult delete(Write.Delete delete, Newest old) {
         check(delete.id(), old, delete.expected());
-        long number = numberAfter(delete.id(), old, delete.external());
-        boolean found = old instanceof Newest.Row;
-        // A delete can overtake the write that it undoes, if writes carry versions or are being copied from elsewhere.
-        boolean remembered =
-                found || delete.external().isPresent() || parser.mapping().keepDeletesMillis() > 0;
-        if (!remembered) {
+        if (!(old instanceof Newest.Row)) {
             return new WriteResult.NothingToDelete(Optional.ofNullable(old).map(Newest::version));
         }
-        Version version = supersede(old, found ? -1 : 0, number);
+        Version version = supersede(old, -1);
         view.openMemtable()
                 .add(new Newest.Tombstone(version, delete.id(), progress.clock().millis()));
         link(old, null);
-        return found
-                ? new WriteResult.Applied(WriteResult.Effect.DELETED, version)
-                : new WriteResult.NothingToDelete(Optional.of(version));
+        return new WriteResult.Applied(WriteResult.Effect.DELETED, version);
     }
 
-    private WriteResult put(String id, Newest old, byte[] source, long number) {
-        workspace.cover(workingBytes(source.length));
-        return put(id, old, source, parser.parse(source), number);
+    private WriteResult put(String id, Newest old, byte[] source) {
+        return put(id, old, source, parser.parse(source));
     }
 
-    private WriteResult put(String id, Newest old, byte[] source, Object[] values, long number) {
+    private WriteResult put(String id, Newest old, byte[] source, Object[] values) {
         boolean replaces = old instanceof Newest.Row;
-        Version version = supersede(old, replaces ? 0 : 1, number);
+        Version version = supersede(old, replaces ? 0 : 1);
         Document document = new Document(id, version, source, values);
         view.openMemtable().add(document, parser.mapping());
         link(old, document);
@@ -167,30 +121,13 @@ final class EntryApplier {
     }
 
     /** Takes the next sequence number, and ends the old row at it. */
-    private Version supersede(Newest old, int documentsAdded, long number) {
+    private Version supersede(Newest old, int documentsAdded) {
         progress = progress.afterWrite(documentsAdded);
         if (old instanceof Newest.Row row) {
             row.part().endings().add(row.row(), progress.maxSeqNo());
         }
-        return new Version(progress.maxSeqNo(), term, number);
-    }
-
-    /** The document's version after a write, or a conflict. */
-    private static long numberAfter(String id, Newest old, Optional<Write.External> external) {
-        if (old == null) {
-            return external.isPresent() ? external.get().version() : 1;
-        }
-        long current = old.version().number();
-        if (external.isEmpty()) {
-            return current == Long.MAX_VALUE ? current : current + 1;
-        }
-        long given = external.get().version();
-        if (given < current || (given == current && !external.get().orEqual())) {
-            String relation = external.get().orEqual() ? "higher than" : "higher or equal to";
-            throw conflict(
-                    id, "current version [" + current + "] is " + relation + " the one provided [" + given + "]");
-        }
-        return given;
+        return new Version(
+                progress.maxSeqNo(), term, old == null ? 1 : old.version().number() + 1);
     }
 
     private void link(Newest old, Document added) {

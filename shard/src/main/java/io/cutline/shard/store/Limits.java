@@ -11,13 +11,8 @@ import java.util.Map;
  * @param pool has children for its columns and its memtables
  * @param oneMemtableBytes past this a shard's memtable is flushed, and past twice this its writer waits for that
  * @param memtableAge a memtable is flushed at about this age. It is readable long before, so this only bounds memory
- * @param manyRows from this many of one index on a node, a projection takes seconds to build
  */
-record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge, int manyRows) {
-    Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
-        this(pool, oneMemtableBytes, memtableAge, 8_000_000);
-    }
-
+record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
     /**
      * For a store that shares no pool.
      *

@@ -1,7 +1,6 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.settings.NodeSettings;
@@ -11,7 +10,6 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
-import io.cutline.shard.column.Dictionaries;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -22,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -45,11 +42,11 @@ public final class LuceneShardStore implements ShardStore {
 
     /** A store with its own threads, and a pool of its own. */
     public LuceneShardStore(LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), MemoryPool.of(NodeSettings.inForce()), nanoTime);
+        this(MemoryPool.of(NodeSettings.inForce()), nanoTime);
     }
 
-    public LuceneShardStore(MemoryPool pool, CpuScheduler cpu, LongSupplier nanoTime) {
-        this(ProjectionMode.inForce(), Limits.in(pool), nanoTime, new BackgroundThreads(cpu), LuceneShardStore::map);
+    public LuceneShardStore(MemoryPool pool, LongSupplier nanoTime) {
+        this(ProjectionMode.inForce(), pool, nanoTime);
     }
 
     public LuceneShardStore(ProjectionMode mode, MemoryPool pool, LongSupplier nanoTime) {
@@ -67,21 +64,14 @@ public final class LuceneShardStore implements ShardStore {
             Background background,
             IOFunction<Path, Directory> disk) {
         this.workshop = new SharedResources(
-                limits,
-                new ColumnCache(limits.pool()),
-                new MemtableMemory(limits),
-                nanoTime,
-                background,
-                new FlushedMemtables(limits.pool().child(MemoryUse.FLUSHED_MEMTABLES)),
-                new Semaphore(1, true));
+                limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
         this.projections = new Projections(
                 mode,
-                limits.manyRows(),
                 workshop.cache(),
                 limits.pool().child(MemoryUse.PROJECTIONS),
                 shards,
                 background::flush,
-                new Projections.Builders(background::whenIdle, background::merge),
+                background::merge,
                 nanoTime);
         this.disk = disk;
         this.background = background;
@@ -95,13 +85,12 @@ public final class LuceneShardStore implements ShardStore {
 
     @Override
     public Shard open(Path folder, Settings settings, Consumer<IOException> onFailure) throws IOException {
-        MovableDirectory directory = new MovableDirectory(folder, disk);
-        ShardFiles files = new ShardFiles(directory);
+        ShardFiles files = new ShardFiles(disk.apply(folder));
         Closeable opened = files;
         try {
             SegmentWriter writer = new SegmentWriter(files, settings, workshop.cache());
             opened = writer;
-            LuceneShard shard = new LuceneShard(directory, writer, settings, workshop, onFailure);
+            LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
             register(shard);
             shard.warmUp();
             return shard;
@@ -136,19 +125,9 @@ public final class LuceneShardStore implements ShardStore {
         background.close();
     }
 
-    @Override
-    public Dictionaries dictionaries() {
-        return workshop.cache();
-    }
-
     /** What column arrays, postings, projections and dictionaries take of the heap. */
     public long cachedBytes() {
         return workshop.cache().bytes();
-    }
-
-    /** The part of that which is dictionaries and their translations. */
-    public long dictionaryBytes() {
-        return workshop.cache().dictionaryBytes();
     }
 
     /** What they take of native memory. */
@@ -189,10 +168,6 @@ public final class LuceneShardStore implements ShardStore {
         try {
             workshop.cache().tidy();
             projections.maintain();
-            Set<UUID> speculated = workshop.cache().speculatedIndices();
-            shards.stream()
-                    .filter(shard -> speculated.contains(shard.settings().index()))
-                    .forEach(LuceneShard::warmMemtable);
         } finally {
             maintaining.set(false);
         }

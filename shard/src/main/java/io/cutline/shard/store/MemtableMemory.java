@@ -8,8 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class MemtableMemory {
     enum Pressure {
         NONE,
-        /** When no other shard of the node is doing so for a reason that can wait. */
-        FLUSH_IN_TURN,
         FLUSH_SOON,
         FLUSH_NOW
     }
@@ -37,9 +35,6 @@ final class MemtableMemory {
         if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance) {
             return Pressure.FLUSH_NOW;
         }
-        if (shardBytes > limits.oneMemtableBytes() || blamed > allowance / 3 * 2) {
-            return Pressure.FLUSH_SOON;
-        }
-        return blamed > allowance / 2 ? Pressure.FLUSH_IN_TURN : Pressure.NONE;
+        return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;
     }
 }

@@ -1,7 +1,6 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.expr.value.Words;
-import io.cutline.core.memory.Workspace;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
@@ -40,9 +38,6 @@ import org.slf4j.LoggerFactory;
 /** One shard's Lucene index. The caller lets one thread at a time add, reopen or commit. Merges run beside those. */
 final class SegmentWriter implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-
-    /** What decoding and inverting a document takes, if it is a text whose words are short and all distinct. */
-    private static final long WORKING_BYTES_PER_BYTE = 6;
 
     private final ShardFiles files;
     private final ShardStore.Settings settings;
@@ -65,7 +60,7 @@ final class SegmentWriter implements Closeable {
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
         history = new MappingHistory(openedAt.mappingHistory());
-        writer = files.openWriter(config());
+        writer = new IndexWriter(files, config());
         if (!exists) {
             try {
                 commit(() -> CommitData.EMPTY);
@@ -102,13 +97,8 @@ final class SegmentWriter implements Closeable {
         return WarmSet.of(cache, settings.index());
     }
 
-    /** Lucene keeps what is added in its buffers until {@link #open}, and the workspace covers those. */
-    void add(Memtable memtable, Workspace workspace) throws IOException {
-        if (segments.isEmpty()) {
-            cache.speculate(settings.index(), memtable.mapping(), memtable.bytes());
-        }
-        IntConsumer makeRoom = bytes -> workspace.cover(writer.ramBytesUsed() + WORKING_BYTES_PER_BYTE * bytes);
-        for (var entries = memtable.toLucene(makeRoom); entries.hasNext(); ) {
+    void add(Memtable memtable) throws IOException {
+        for (var entries = memtable.toLucene(); entries.hasNext(); ) {
             writer.addDocument(entries.next());
         }
     }

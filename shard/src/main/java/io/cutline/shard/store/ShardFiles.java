@@ -13,8 +13,6 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.IndexFileNames;
 import org.apache.lucene.index.IndexFormatTooNewException;
 import org.apache.lucene.index.IndexFormatTooOldException;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.SegmentInfos;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
@@ -35,8 +33,6 @@ final class ShardFiles extends NRTCachingDirectory {
 
     private volatile CorruptIndexException damage;
 
-    private volatile boolean readingOnce;
-
     ShardFiles(Directory disk) {
         super(disk, 0, 0);
     }
@@ -54,9 +50,6 @@ final class ShardFiles extends NRTCachingDirectory {
     @Override
     @SuppressWarnings("UnsynchronizedOverridesSynchronized")
     public IndexInput openInput(String name, IOContext context) throws IOException {
-        if (readingOnce) {
-            return super.openInput(name, IOContext.READONCE);
-        }
         if (context.hints().contains(ReadOnceHint.INSTANCE)) {
             return super.openInput(name, context);
         }
@@ -66,19 +59,6 @@ final class ShardFiles extends NRTCachingDirectory {
             checksums = CheckedInput.checksumsOf(once);
         }
         return CheckedInput.open(super.openInput(name, context), checksums, found -> damage = found);
-    }
-
-    /**
-     * A new writer reads the fields of each segment, and closes it again. It gets mappings for its own thread, since closing one that
-     * threads may share stops them all for a moment. The files must just have been verified, and nothing else be reading them.
-     */
-    IndexWriter openWriter(IndexWriterConfig config) throws IOException {
-        readingOnce = true;
-        try {
-            return new IndexWriter(this, config);
-        } finally {
-            readingOnce = false;
-        }
     }
 
     /** Damage that some read has met. That read failed. */

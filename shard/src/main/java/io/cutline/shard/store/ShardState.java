@@ -1,7 +1,6 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
-import io.cutline.core.memory.Workspace;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -71,14 +70,13 @@ final class ShardState {
         return bytes;
     }
 
-    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Workspace workspace)
-            throws IOException {
+    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         requireOpen();
         if (parser == null || !mapping.equals(parser.mapping())) {
             parser = new DocumentParser(mapping);
             history.change(mapping, progress.maxSeqNo() + 1);
         }
-        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp, workspace);
+        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp);
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {
             for (Write write : writes) {

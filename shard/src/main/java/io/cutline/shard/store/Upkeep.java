@@ -1,6 +1,5 @@
 package io.cutline.shard.store;
 
-import io.cutline.core.memory.Workspace;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import java.io.IOException;
@@ -14,20 +13,13 @@ final class Upkeep {
     private final ShardState state;
     private final SegmentWriter writer;
     private final Retention retention;
-    private final SharedResources workshop;
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
 
     private Progress committed;
     private List<Segment> served;
 
-    Upkeep(
-            ShardState state,
-            SegmentWriter writer,
-            Retention retention,
-            List<Segment> served,
-            SharedResources workshop) {
-        this.workshop = workshop;
+    Upkeep(ShardState state, SegmentWriter writer, Retention retention, List<Segment> served) {
         this.state = state;
         this.writer = writer;
         this.retention = retention;
@@ -38,16 +30,11 @@ final class Upkeep {
 
     synchronized void flush() throws IOException {
         ShardState.Frozen frozen = state.freeze();
+        for (Memtable memtable : frozen.memtables()) {
+            writer.add(memtable);
+        }
         if (!frozen.memtables().isEmpty()) {
-            DirectoryReader lucene;
-            // Given back before publishing, which takes the lock that a write holds while it waits for a workspace.
-            try (Workspace workspace = workshop.newWorkspace()) {
-                for (Memtable memtable : frozen.memtables()) {
-                    writer.add(memtable, workspace);
-                }
-                lucene = writer.open();
-            }
-            publish(lucene);
+            publish();
         }
         flushed = frozen.progress();
     }
@@ -70,10 +57,8 @@ final class Upkeep {
         }
     }
 
-    /** @param beforeSyncs is told when the work for the CPU is done */
-    synchronized void commit(Runnable beforeSyncs) throws IOException {
+    synchronized void commit() throws IOException {
         flush();
-        beforeSyncs.run();
         Progress progress = flushed;
         if (progress.equals(committed) && !writer.hasUncommittedChanges()) {
             return;
@@ -96,11 +81,7 @@ final class Upkeep {
     }
 
     private synchronized void publish() throws IOException {
-        publish(writer.open());
-    }
-
-    private void publish(DirectoryReader lucene) throws IOException {
-        assert Thread.holdsLock(this);
+        DirectoryReader lucene = writer.open();
         View old;
         try {
             served = writer.segmentsOf(lucene);
@@ -110,7 +91,6 @@ final class Upkeep {
             throw e;
         }
         old.frozenMemtables().forEach(memtable -> memtable.columns().release());
-        workshop.flushed().track(old);
         old.release();
     }
 }

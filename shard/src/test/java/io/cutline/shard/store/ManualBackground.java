@@ -2,7 +2,6 @@ package io.cutline.shard.store;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A background with no threads, and the clock that goes with it. Nothing happens until the test says so. */
@@ -10,8 +9,6 @@ final class ManualBackground implements Background {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong nanos = new AtomicLong(Long.MAX_VALUE - 30_000_000_000L);
     private Runnable tick;
-
-    final AtomicInteger tasksForIdleCores = new AtomicInteger();
 
     long nanoTime() {
         return nanos.get();
@@ -51,12 +48,6 @@ final class ManualBackground implements Background {
 
     @Override
     public void merge(Runnable task) {
-        tasks.add(task);
-    }
-
-    @Override
-    public void whenIdle(Runnable task) {
-        tasksForIdleCores.incrementAndGet();
         tasks.add(task);
     }
 

@@ -16,7 +16,6 @@ import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,27 +32,20 @@ public final class Binder {
     private final int parameterCount;
     private final Workspace workspace = new Workspace();
     private final Map<String, IndexInfo> indices = new LinkedHashMap<>();
-    private final Map<String, String> aliases = new LinkedHashMap<>();
     private final List<String> settings = new ArrayList<>();
     private final CatalogBinder catalog;
-    private final EffectBinder effects;
-    private final Query outermost;
-    private final BitSet workTablesRead = new BitSet();
-
     private int steps;
 
-    private Binder(Query query, ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
+    private Binder(ClusterState state, BaseTables tables, List<Type> parameters, Zone zone) {
         this.catalog = new CatalogBinder(this, name -> tables.find(name, state));
         this.state = state;
-        this.effects = new EffectBinder(query);
-        this.outermost = query;
         this.typing = new Typing(parameters, zone, workspace.instants());
         this.parameterCount = parameters.size();
     }
 
     /** @param parameters a type for each parameter of the query, UNKNOWN for one to infer */
     public static Bound bind(Query query, List<Type> parameters, Zone zone, ClusterState state, BaseTables tables) {
-        Binder binder = new Binder(query, state, tables, parameters, zone);
+        Binder binder = new Binder(state, tables, parameters, zone);
         Output output = new QueryBinder(binder).query(query, Scope.OUTERMOST);
         Node rows = binder.finish(output);
         List<Column> columns = IntStream.range(0, output.names().size())
@@ -67,11 +59,8 @@ public final class Binder {
                 binder.workspace.instants().parameters(),
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
-                Map.copyOf(binder.aliases),
                 binder.typing.usesZone(),
-                binder.catalog.isRead(),
-                binder.effects.effects(),
-                binder.workspace.literals());
+                binder.catalog.isRead());
     }
 
     Typing typing() {
@@ -87,21 +76,12 @@ public final class Binder {
         return workspace.project(output.rows(), Lists.map(output.values(), typing::resolved));
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    boolean isOutermost(Query query) {
-        return query == outermost;
-    }
-
-    EffectBinder effects() {
-        return effects;
-    }
-
     CatalogBinder catalog() {
         return catalog;
     }
 
     boolean hasIndex(String name) {
-        return !state.named(name).isEmpty();
+        return state.indices().containsKey(name);
     }
 
     boolean readsAnyIndex() {
@@ -110,39 +90,14 @@ public final class Binder {
 
     IndexInfo index(String name, int at) {
         state.requireNoDeletion(name);
-        if (state.named(name).size() > 1) {
-            throw SqlException.unsupported("an alias of several indices as a table", at);
-        }
-        IndexInfo index = state.resolve(name, false)
+        IndexInfo index = state.index(name)
                 .orElseThrow(() -> new SqlException(
                         ErrorCode.INDEX_NOT_FOUND,
                         "relation \"" + name + "\" does not exist",
                         at,
                         Spelling.hint(name, state.indices().keySet(), "indices")));
-        indices.put(index.name(), index);
-        if (!index.name().equals(name)) {
-            aliases.put(name, index.name());
-        }
+        indices.put(name, index);
         return index;
-    }
-
-    /** What a recursive query reads of itself. */
-    Node.WorkTable newWorkTable(List<Expr.Ref> columns) {
-        return new Node.WorkTable(workspace.fresh(Type.BOOLEAN).index(), columns);
-    }
-
-    void readOnce(Node.WorkTable table, String name, int at) {
-        if (isRead(table) || table.columns().isEmpty()) {
-            throw new SqlException(
-                    ErrorCode.INVALID_RECURSION,
-                    "recursive query \"" + name + "\" may refer to itself only once, after its last UNION",
-                    at);
-        }
-        workTablesRead.set(table.id());
-    }
-
-    boolean isRead(Node.WorkTable table) {
-        return workTablesRead.get(table.id());
     }
 
     Expr now() {

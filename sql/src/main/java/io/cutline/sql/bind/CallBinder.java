@@ -9,22 +9,12 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Term;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Binds calls: of aggregates, of functions about the server, and of all the others by way of {@link Typing}. */
 final class CallBinder {
-    /** Functions that go by one name in the parser and in a result's columns, and by another among the built-in ones. */
-    private static final Map<String, String> SYNONYMS = Map.of(
-            "position",
-            "strpos",
-            "information_schema._pg_expandarray.x",
-            "unnest",
-            "information_schema._pg_expandarray.n",
-            "generate_subscripts");
-
     private final Binder binder;
     private final Typing typing;
     private final Scope scope;
@@ -38,23 +28,14 @@ final class CallBinder {
     Expr call(Term.Call call, Function<Term, Expr> terms) {
         if (Typing.isAggregate(call.name())) {
             return aggregate(call, terms);
-        } else if (call.over() != null || WindowBinder.isWindowFunction(call.name())) {
-            return new WindowBinder(binder, scope, terms).function(call);
-        } else if (call.name().equals("grouping")) {
-            return grouping(Lists.map(call.args(), terms));
-        }
-        Optional<Expr> json = new JsonBinder(typing, scope).bind(call, terms);
-        if (json.isPresent()) {
-            return json.get();
         }
         List<Expr> args = Lists.map(call.args(), terms);
         Expr value = aboutServer(call.name(), args)
-                .or(() -> binder.effects().bind(call, args, typing))
                 .or(() -> binder.catalog().function(call.name(), args, call.at()))
-                .orElseGet(() -> typing.function(SYNONYMS.getOrDefault(call.name(), call.name()), args));
-        if (call.distinct() || call.filter() != null || !call.order().isEmpty()) {
+                .orElseGet(() -> typing.function(call.name().equals("position") ? "strpos" : call.name(), args));
+        if (call.distinct() || call.filter() != null) {
             throw ErrorCode.WRONG_OBJECT_TYPE.error(
-                    call.distinct() ? "DISTINCT" : call.filter() != null ? "FILTER" : "ORDER BY",
+                    call.distinct() ? "DISTINCT" : "FILTER",
                     " specified, but ",
                     call.name(),
                     " is not an aggregate function");
@@ -84,13 +65,7 @@ final class CallBinder {
                 });
     }
 
-    private Expr grouping(List<Expr> keys) {
-        if (scope.aggregates() == null) {
-            throw ErrorCode.GROUPING_ERROR.error("grouping operations are not allowed in ", scope.clause());
-        }
-        return scope.aggregates().absentKeys(keys);
-    }
-
+    /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */
     private Expr aggregate(Term.Call call, Function<Term, Expr> terms) {
         boolean star = call.args().size() == 1
                 && call.args().getFirst() instanceof Term.Star all
@@ -100,18 +75,8 @@ final class CallBinder {
         } else if (star && call.distinct()) {
             throw ErrorCode.SYNTAX_ERROR.error("DISTINCT needs a column, not *");
         }
-
+        Typing.Aggregate function = star ? typing.aggregate(call.name(), List.of()) : function(call, terms);
         Expr filter = call.filter() == null ? null : typing.condition(terms.apply(call.filter()), "FILTER");
-        Function<Typing.Aggregate, Expr> result = function -> call.over() == null
-                ? measure(function, call.distinct(), filter)
-                : new WindowBinder(binder, scope, terms).aggregate(call, function, filter);
-        return new OrderedAggregates(typing, terms, result)
-                .bind(call)
-                .orElseGet(() -> result.apply(star ? typing.aggregate(call.name(), List.of()) : function(call, terms)));
-    }
-
-    /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */
-    private Expr measure(Typing.Aggregate function, boolean distinct, Expr filter) {
         List<Expr> inputs = Lists.concat(function.args(), filter == null ? List.of() : List.of(filter));
         BitSet read = binder.workspace().reads(inputs);
         Scope owner = scope.outwards()
@@ -124,10 +89,7 @@ final class CallBinder {
         if (Stream.of(scope, owner).map(Scope::aggregates).anyMatch(own -> own != null && own.readsAggregate(inputs))) {
             throw ErrorCode.GROUPING_ERROR.error("aggregate function calls cannot be nested");
         }
-        if (scope.aggregates() != null) {
-            scope.aggregates().requireRowValues(inputs, ErrorCode.GROUPING_ERROR, "an aggregate");
-        }
-        return owner.aggregates().measure(function, distinct, filter);
+        return owner.aggregates().measure(function, call.distinct(), filter);
     }
 
     private Typing.Aggregate function(Term.Call call, Function<Term, Expr> terms) {

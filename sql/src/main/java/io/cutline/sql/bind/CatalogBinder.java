@@ -1,6 +1,5 @@
 package io.cutline.sql.bind;
 
-import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
@@ -12,31 +11,22 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.catalog.Definitions;
-import io.cutline.sql.catalog.Relation;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
     static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace", "regrole");
-
-    /** How the catalog's own functions fail. */
-    private static final Map<String, Function<Object, CutlineException>> FAILURES = Map.of(
-            "cutline_private.unsupported", feature -> ErrorCode.UNSUPPORTED.error(feature, " is not supported"),
-            "cutline_private.invalid", reason -> ErrorCode.BAD_REQUEST.error(reason));
+    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
     private final Binder binder;
     private final Function<String, Optional<BaseTables.Table>> source;
@@ -66,50 +56,13 @@ final class CatalogBinder {
         }
         Optional<Output> found = schema.equals("cutline")
                 ? baseTables.computeIfAbsent(name, _ -> source.apply(name).map(this::values))
-                : within(table.at(), () -> relation(schema, name));
-        if (found.isEmpty() && VIEW_SCHEMAS.contains(schema) && (parts.size() > 1 || name.startsWith("pg_"))) {
+                : Definitions.view(schema, name)
+                        .map(view -> within(table.at(), () -> new QueryBinder(binder).query(view, Scope.OUTERMOST)));
+        if (found.isEmpty() && parts.size() > 1 && VIEW_SCHEMAS.contains(schema)) {
             throw SqlException.unsupported("the system catalog " + schema + "." + name, table.at());
         }
         read |= found.isPresent();
         return found;
-    }
-
-    private Optional<Output> relation(String schema, String name) {
-        Optional<Output> view =
-                Definitions.view(schema, name).map(query -> new QueryBinder(binder).query(query, Scope.OUTERMOST));
-        // Most names that come here are those of indices that do not exist.
-        Optional<Relation> declared = schema.equals("information_schema") || name.startsWith("pg_")
-                ? Relation.named(schema, name)
-                : Optional.empty();
-        return declared.map(
-                        relation -> view.map(rows -> widened(rows, relation)).orElseGet(() -> empty(relation)))
-                .or(() -> view);
-    }
-
-    private Output empty(Relation relation) {
-        return values(new BaseTables.Table(
-                Lists.map(relation.attributes(), column -> new Column(column.name(), column.type())), List.of()));
-    }
-
-    /** Gives a view all of PostgreSQL's columns, and after them any of its own. */
-    private Output widened(Output view, Relation relation) {
-        Map<String, Expr> given = new LinkedHashMap<>();
-        IntStream.range(0, view.names().size())
-                .forEach(i -> given.put(view.names().get(i), view.values().get(i)));
-        List<Expr> values = Lists.map(
-                relation.attributes(),
-                column -> binder.typing()
-                        .coerce(
-                                Objects.requireNonNullElseGet(given.remove(column.name()), () -> absent(column)),
-                                column.type()));
-        return new Output(
-                view.rows(),
-                Lists.concat(Lists.map(relation.attributes(), Relation.Attribute::name), List.copyOf(given.keySet())),
-                Lists.concat(values, List.copyOf(given.values())));
-    }
-
-    private static Expr absent(Relation.Attribute column) {
-        return column.notNull() ? Typing.string(column.type() == Type.TEXT ? "" : "0") : Typing.nullLiteral();
     }
 
     private Output values(BaseTables.Table table) {
@@ -118,19 +71,12 @@ final class CatalogBinder {
         List<List<Expr>> rows = Lists.map(
                 table.rows(),
                 row -> IntStream.range(0, columns.size())
-                        .<Expr>mapToObj(i -> row.get(i) instanceof BaseTables.SettingValue(String name)
-                                ? binder.setting(name)
-                                : new Expr.Literal(columns.get(i).type(), row.get(i)))
+                        .<Expr>mapToObj(i -> new Expr.Literal(columns.get(i).type(), row.get(i)))
                         .toList());
         return new Output(new Node.Values(columns, rows), Lists.map(table.columns(), Column::name));
     }
 
     Optional<Expr> function(String name, List<Expr> args, int at) {
-        if (name.equals("format") && !args.isEmpty()) {
-            return Optional.of(new FormatBinder(binder, at).bind(args));
-        } else if (FAILURES.containsKey(name) && args.size() == 1 && args.getFirst() instanceof Expr.Literal reason) {
-            return Optional.of(Exprs.raising(FAILURES.get(name).apply(reason.value()), Type.UNKNOWN));
-        }
         return Definitions.function(name, args.size()).map(macro -> {
             List<Names.Field> fields = IntStream.range(0, args.size())
                     .mapToObj(i -> new Names.Field(macro.parameters().get(i), args.get(i), false))
@@ -138,28 +84,6 @@ final class CatalogBinder {
             Scope scope = Scope.OUTERMOST.nest(new Names(fields, Map.of()), name);
             return within(at, () -> new TermBinder(binder, scope).bind(macro.body()));
         });
-    }
-
-    /** The rows of a function that takes no arguments. */
-    Optional<Output> tableFunction(String name) {
-        return relation("cutline_functions", name);
-    }
-
-    /**
-     * What to sort by if a query lists tables' columns and names no order. PostgreSQL happens to give them in the order of
-     * their table, and clients rely on that.
-     */
-    List<Expr> columnOrder(Names from) {
-        if (!read || binder.readsAnyIndex()) {
-            return List.of();
-        }
-        return Stream.of("attrelid", "attnum", "table_name", "ordinal_position")
-                .flatMap(name -> from.fields().stream()
-                        .filter(field -> field.name().equals(name))
-                        .limit(1))
-                .map(Names.Field::value)
-                .filter(value -> value.type().isInteger() || value.type() == Type.TEXT)
-                .toList();
     }
 
     /** Whether values of this type are oids that are read and written as names. */
@@ -170,17 +94,12 @@ final class CatalogBinder {
     Expr oidOf(Term.Cast cast, Expr operand) {
         Typing typing = binder.typing();
         if (operand.type().isInteger()) {
-            return typing.coerce(operand, Type.OID);
-        }
-        if (operand instanceof Expr.Literal literal
-                && literal.value() instanceof String digits
-                && digits.matches("[0-9]+")) {
-            return typing.coerce(operand, Type.OID);
+            return operand;
         }
         Expr name = typing.resolved(operand);
         Expr unknown = Exprs.call(
                 Op.RAISE,
-                Type.OID,
+                Type.INTEGER,
                 Exprs.errorCode(ErrorCode.INDEX_NOT_FOUND),
                 typing.function(
                         "concat",

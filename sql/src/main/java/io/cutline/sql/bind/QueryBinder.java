@@ -2,11 +2,9 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
-import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Terms;
@@ -18,12 +16,9 @@ import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.Query.SetOperator;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Binds WITH, VALUES and the set operations. */
@@ -41,10 +36,7 @@ final class QueryBinder {
         if (query.body() instanceof Query.Select select) {
             return new SelectBinder(binder, scope).select(select, query);
         }
-        return ordered(body(query.body(), scope), query, scope);
-    }
-
-    private Output ordered(Output output, Query query, Scope scope) {
+        Output output = body(query.body(), scope);
         if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
             return output;
         }
@@ -77,7 +69,7 @@ final class QueryBinder {
         Map<String, Output> queries = new HashMap<>();
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
-            Output output = with.recursive() ? recursive(with, scope) : query(with.query(), scope);
+            Output output = query(with.query(), scope);
             Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
@@ -87,64 +79,6 @@ final class QueryBinder {
             }
         }
         return scope;
-    }
-
-    /** One of the queries after WITH RECURSIVE, which need not refer to itself. */
-    private Output recursive(Query.With with, Scope outer) {
-        Query query = with.query();
-        // Until its columns are known, to read it is an error.
-        Map<String, Output> itself =
-                new HashMap<>(Map.of(with.name().table(), new Output(binder.newWorkTable(List.of()), List.of())));
-        Scope around = outer.nest(itself);
-        if (!(query.body() instanceof Query.Compound(Query.Body first, List<Query.Step> steps))
-                || !steps.getLast().operator().name().startsWith("UNION")) {
-            return query(query, around);
-        }
-        Scope scope = with(query.with(), around);
-        Query.Step last = steps.getLast();
-        Output seed = compound(new Query.Compound(first, steps.subList(0, steps.size() - 1)), scope);
-        Node start = binder.finish(seed);
-        Node.WorkTable table = binder.newWorkTable(workspace.fresh(start.columns()));
-        itself.put(with.name().table(), new Output(table, renamed(seed.names(), with.name())));
-        Output step = body(last.operand(), scope);
-        boolean distinct = last.operator() == SetOperator.UNION;
-        if (!binder.isRead(table)) {
-            Node rows = Binder.at(last.at(), () -> combine(last.operator(), seed, step));
-            return ordered(new Output(distinct ? rows.distinct() : rows, seed.names()), query, scope);
-        } else if (!query.orderBy().isEmpty() || query.offset() != null || query.limit() != null) {
-            throw SqlException.unsupported("ORDER BY, OFFSET or LIMIT in a recursive query", last.at());
-        } else if (!passesRowsOf(step.rows(), table, Collections.newSetFromMap(new IdentityHashMap<>()))) {
-            throw new SqlException(
-                    ErrorCode.INVALID_RECURSION,
-                    "a recursive reference must not be aggregated, in a subquery, or on the optional side of a join",
-                    last.at());
-        }
-        List<List<Expr>> typed =
-                Binder.at(last.at(), () -> unify(List.of(List.copyOf(start.columns()), step.values()), "UNION"));
-        if (!typed.getFirst().equals(start.columns())) {
-            throw new SqlException(
-                    ErrorCode.DATATYPE_MISMATCH,
-                    "a column of a recursive query has a narrower type in its non-recursive term than overall",
-                    last.at(),
-                    "Cast the output of the non-recursive term.");
-        }
-        List<Ref> columns = holding(workspace.fresh(start.columns()), typed);
-        return new Output(
-                new Node.Recursive(
-                        table.id(), columns, start, workspace.project(step.rows(), typed.getLast()), distinct),
-                seed.names());
-    }
-
-    /** Whether each of the node's rows can stem from one of the table's. */
-    private static boolean passesRowsOf(Node node, Node.WorkTable table, Set<Node> seen) {
-        List<Node> inputs = switch (node) {
-            case Node.Join join
-            when join.kind() != Kind.INNER -> join.kind() == Kind.FULL ? List.of() : List.of(join.left());
-            case Node.Aggregate aggregate when !aggregate.calls().isEmpty() -> List.of();
-            default -> node.inputs();
-        };
-        return table.equals(node)
-                || inputs.stream().anyMatch(input -> seen.add(input) && passesRowsOf(input, table, seen));
     }
 
     private Output body(Query.Body body, Scope scope) {
@@ -186,14 +120,14 @@ final class QueryBinder {
             // In a run of UNIONs only the last need remove duplicates.
             boolean distinctLater = i + 1 < steps.size() && steps.get(i + 1).operator() == SetOperator.UNION;
             left = new Output(
-                    step.operator().name().endsWith("_ALL") || distinctLater ? rows : rows.distinct(), left.names());
+                    step.operator() == SetOperator.UNION_ALL || distinctLater ? rows : rows.distinct(), left.names());
         }
         return left;
     }
 
     /** The result may have duplicates. */
     private Node combine(SetOperator operator, Output left, Output right) {
-        String name = operator.name().replace("_ALL", "");
+        String name = operator == SetOperator.UNION_ALL ? "UNION" : operator.name();
         List<List<Expr>> typed = unify(List.of(left.values(), right.values()), name);
         if (left.values().isEmpty()) {
             throw ErrorCode.UNSUPPORTED.error(name, " of no columns is not supported");
@@ -206,34 +140,9 @@ final class QueryBinder {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));
         }
-        if (operator == SetOperator.INTERSECT_ALL || operator == SetOperator.EXCEPT_ALL) {
-            return byCounts(operator == SetOperator.INTERSECT_ALL, counted(first), counted(second));
-        }
         return first instanceof Node.Union union
                 ? new Node.Union(holding(union.columns(), typed), Lists.concat(union.arms(), List.of(second)))
                 : new Node.Union(holding(workspace.fresh(first.columns()), typed), List.of(first, second));
-    }
-
-    private Node.Aggregate counted(Node rows) {
-        var count = new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
-        return new Node.Aggregate(rows, rows.columns(), List.of(count), List.of(workspace.fresh(Type.BIGINT)));
-    }
-
-    /** Gives each row as often as the lesser of its two counts, or else as their difference. */
-    private Node byCounts(boolean intersect, Node.Aggregate left, Node.Aggregate right) {
-        Node both = new Node.Join(
-                intersect ? Kind.INNER : Kind.LEFT,
-                left,
-                right,
-                Exprs.and(Terms.same(left.groupBy(), right.groupBy())));
-        Expr times = Exprs.call(
-                intersect ? Op.LEAST : Op.SUBTRACT,
-                Type.BIGINT,
-                left.results().getFirst(),
-                right.resultOrEmpty(0, right.results().getFirst()));
-        Expr one = new Expr.Literal(Type.BIGINT, 1L);
-        List<Expr> repeats = List.of(Exprs.call(Op.GENERATE_SERIES, Type.BIGINT, one, times, one));
-        return workspace.project(SetCalls.expand(workspace, both, repeats, workspace.fresh(repeats)), left.groupBy());
     }
 
     /** Notes that each column takes its values from all these rows. */

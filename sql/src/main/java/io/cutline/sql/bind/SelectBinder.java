@@ -22,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 
 /** Binds one SELECT, with the ORDER BY and LIMIT that go with it. */
 final class SelectBinder {
@@ -49,18 +48,14 @@ final class SelectBinder {
         Grouping grouping = new Grouping(workspace, from.names());
         Scope scope = outer.nest(from.names(), grouping);
         TermBinder terms = new TermBinder(binder, scope);
-        select.windows().forEach(grouping.windows()::define);
-        select.items().forEach(item -> addItem(item, scope, terms));
+        select.items().forEach(item -> addItem(item, select, scope, terms));
         Expr where = new TermBinder(binder, outer.nest(from.names(), "WHERE")).condition(select.where(), "WHERE");
         Expr having = terms.condition(select.having(), "HAVING");
         List<SortKey> orderBy = orderBy(query, terms);
         List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
-        grouping.requireRowValues(List.of(having), ErrorCode.WINDOWING_ERROR, "HAVING");
-        values.forEach(grouping.sets()::requireUnconditional);
+        select.groupBy().forEach(key -> groupBy(key, scope, terms));
 
-        Node rows = grouping.groupBy(
-                select.groupBy(), key -> groupKey(key, scope, terms), Unnester.filter(workspace, from.rows(), where));
-        UnaryOperator<Expr> overRows = value -> value;
+        Node rows = Unnester.filter(workspace, from.rows(), where);
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
             for (int i = 0; i < values.size(); i++) {
                 values.set(i, grouping.overGroups(values.get(i), offsets.get(i)));
@@ -68,26 +63,7 @@ final class SelectBinder {
             Expr kept = select.having() == null
                     ? having
                     : grouping.overGroups(having, select.having().at());
-            overRows = value -> grouping.overGroups(value, offsets.getFirst());
-            // They may read columns that a group's _id determines, which must be known by now.
-            Lists.map(Lists.concat(grouping.windows().inputs(), grouping.sets().calls()), overRows);
             rows = Unnester.filter(workspace, grouping.aggregate(rows), kept);
-        } else if (orderBy.isEmpty() && !select.distinct() && distinctOn.isEmpty() && binder.isOutermost(query)) {
-            for (Expr key : binder.catalog().columnOrder(from.names())) {
-                orderBy.add(new SortKey(values.size(), false, false));
-                values.add(key);
-                offsets.add(0);
-            }
-        }
-        rows = grouping.windows().compute(rows, overRows);
-        Optional<Node.Expand> expanded = grouping.sets().run(rows, values, overRows);
-        if (expanded.isPresent()) {
-            rows = expanded.get();
-            if (!orderBy.isEmpty() && !select.distinct()) {
-                // What one row gives stays in its order.
-                orderBy.add(new SortKey(values.size(), false, false));
-                values.add(expanded.get().results().getLast());
-            }
         }
         Unnester unnester = new Unnester(workspace, rows);
         values.replaceAll(value -> workspace.instants().define(unnester.value(value), List.of(value)));
@@ -106,11 +82,13 @@ final class SelectBinder {
         return sorted(unnester.node(), List.of(), orderBy, query);
     }
 
-    private void addItem(Query.Item item, Scope scope, TermBinder terms) {
+    private void addItem(Query.Item item, Query.Select select, Scope scope, TermBinder terms) {
         if (item.term() instanceof Term.Star star) {
             scope.expand(star).forEach(field -> addColumn(field.name(), field.value(), star.at()));
         } else {
-            Expr value = terms.shown(item.term());
+            Expr value = item.term() instanceof Term.RowNumber number
+                    ? new RowNumbers(binder, outer).bind(number, select, scope.names())
+                    : terms.shown(item.term());
             addColumn(
                     item.alias() != null ? item.alias() : terms.label(item.term()),
                     value,
@@ -148,7 +126,11 @@ final class SelectBinder {
     }
 
     /** Unlike ORDER BY, GROUP BY takes a name for a column of FROM before it takes it for a column of the result. */
-    private Expr groupKey(Term term, Scope scope, TermBinder terms) {
+    private void groupBy(Term term, Scope scope, TermBinder terms) {
+        if (term instanceof Term.Row row) {
+            row.items().forEach(item -> groupBy(item, scope, terms));
+            return;
+        }
         boolean namesInput = term instanceof Term.Name name
                 && name.parts().size() == 1
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
@@ -160,7 +142,7 @@ final class SelectBinder {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
         }
-        return key;
+        scope.aggregates().groupBy(key);
     }
 
     /** The column of the result that a term gives the number or the name of. Its type is settled by that. */

@@ -2,27 +2,21 @@ package io.cutline.sql.bind;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.SqlArray;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
-import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.typing.Typing;
-import io.cutline.core.expr.value.TextFormat;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
 import io.cutline.plan.algebra.Subquery;
-import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
-import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -33,10 +27,6 @@ final class TermBinder {
 
     private static final Map<String, String> OPPOSITES =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
-
-    /** The functions that would spell out an argument of any type. */
-    private static final Set<String> TAKE_TEXT =
-            Set.of("concat", "concat_ws", "format", "quote_literal", "quote_nullable", "to_json", "json_build_object");
 
     private final Binder binder;
     private final Typing typing;
@@ -50,16 +40,7 @@ final class TermBinder {
     }
 
     Expr bind(Term term) {
-        return finished(expr(term));
-    }
-
-    /** The call of a function in FROM, which may give a set. */
-    Expr tableFunction(Term.Call call) {
-        return finished(Binder.at(call.at(), () -> new CallBinder(binder, scope).call(call, this::bind)));
-    }
-
-    private Expr finished(Expr expr) {
-        return Exprs.rewrite(expr, node -> {
+        return Exprs.rewrite(expr(term), node -> {
             // Typing may use one operand twice, and every later walk would pay for each use.
             binder.step();
             return node instanceof Expr.Call call && call.op() == Op.NOW
@@ -70,21 +51,10 @@ final class TermBinder {
 
     /** A term as a client sees it: an object's name, where expressions have its oid. */
     Expr shown(Term term) {
-        if (term instanceof Term.Cast cast && namesObjectsInArray(cast)) {
-            return unsupported(new Term.Unsupported(
-                    "showing a " + cast.type().substring(1) + "[] is not supported", List.of(term), cast.at()));
-        }
         Expr value = bind(term);
         return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
                 ? binder.catalog().nameOf(cast, value)
                 : value;
-    }
-
-    /** A term that is about to become text. */
-    private Expr named(Term term) {
-        return term instanceof Term.Cast cast && (CatalogBinder.namesObjects(cast.type()) || namesObjectsInArray(cast))
-                ? shown(term)
-                : expr(term);
     }
 
     /** TRUE for an absent one. */
@@ -97,7 +67,7 @@ final class TermBinder {
         return ownName(term)
                 .orElse(
                         switch (term) {
-                            case Term.Cast cast -> cast.type().replaceFirst("^_", "");
+                            case Term.Cast cast -> cast.type();
                             case Term.Case _ -> "case";
                             default -> "?column?";
                         });
@@ -106,11 +76,10 @@ final class TermBinder {
     private Optional<String> ownName(Term term) {
         return switch (term) {
             case Term.Name name -> Optional.of(scope.column(name).name());
-            case Term.Call call -> Optional.of(call.name().substring(call.name().lastIndexOf('.') + 1));
+            case Term.Call call -> Optional.of(call.name());
             case Term.Cast cast -> ownName(cast.operand());
             case Term.Case choice -> ownName(choice.otherwise());
-            case Term.Array _, Term.ArrayOfRows _ -> Optional.of("array");
-            case Term.Subscript subscript -> ownName(subscript.array());
+            case Term.RowNumber _ -> Optional.of("row_number");
             case Term.Exists _ -> Optional.of("exists");
             case Term.Scalar scalar ->
                 Optional.of(subquery(scalar.query()).names().getFirst());
@@ -146,118 +115,28 @@ final class TermBinder {
                 typing.like(expr(like.value()), expr(like.pattern()), exprOrNull(like.escape()), like.ignoreCase());
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
-            case Term.Call call -> call(call);
-            case Term.Array array -> typing.array(Lists.map(array.items(), this::expr));
-            case Term.ArrayOfRows array -> arrayOf(subquery(array.query()));
-            case Term.Subscript subscript ->
-                typing.subscript(expr(subscript.array()), Lists.map(subscript.places(), this::expr));
-            case Term.Elementwise test -> elementwise(test);
+            case Term.Call call ->
+                new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
             case Term.Scalar scalar -> scalar(scalar);
             case Term.Exists exists ->
                 standIn(new Subquery.Exists(subquery(exists.query()).rows()));
             case Term.Quantified quantified -> quantified(quantified);
             case Term.Unsupported missing -> unsupported(missing);
-            case Term.GroupingSets _ -> throw new IllegalStateException("grouping sets stand only in GROUP BY");
+            case Term.RowNumber _ -> throw SqlException.unsupported("the window function row_number", term.at());
             case Term.Star _, Term.Row _ -> throw SqlException.unsupported("a whole row as a value", term.at());
         });
     }
 
-    private Expr call(Term.Call call) {
-        boolean standsApart = Typing.isAggregate(call.name())
-                || call.over() != null
-                || call.name().equals("grouping");
-        Expr value = new CallBinder(binder, scope)
-                .call(call, standsApart ? this::bind : TAKE_TEXT.contains(call.name()) ? this::named : this::expr);
-        if (!(value instanceof Expr.Call function && function.op().returnsSet())) {
-            return value;
-        }
-        if (scope.aggregates() == null) {
-            throw ErrorCode.UNSUPPORTED.error("set-returning functions are not allowed in ", scope.clause());
-        }
-        return scope.aggregates().sets().add(finished(value));
-    }
-
-    /** The query's order becomes the aggregate's own, since a correlated subquery is not run in order. */
-    private Expr arrayOf(Output output) {
-        if (output.names().size() != 1) {
-            throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
-        }
-        Workspace workspace = binder.workspace();
-        Node.Project selected = (Node.Project) output.rows();
-        List<SortKey> keys =
-                selected.input() instanceof Node.Sort sort && sort.partition().isEmpty() ? sort.keys() : List.of();
-        List<Expr> args = new ArrayList<>(selected.values());
-        List<SortKey> order = Lists.map(
-                keys,
-                key -> key.moved(variable -> {
-                    args.add(Lists.filter(selected.input().columns(), column -> column.index() == variable)
-                            .getFirst());
-                    return args.size() - 1;
-                }));
-        Grouping all = new Grouping(workspace, Names.NONE);
-        Expr array = all.measure(OrderedAggregates.gathering(args, order), false, null);
-        Expr gathered =
-                standIn(new Subquery.Scalar(workspace.project(all.aggregate(selected.input()), List.of(array))));
-        return Exprs.call(Op.COALESCE, array.type(), gathered, typing.array(List.of(), array.type()));
-    }
-
-    private Expr elementwise(Term.Elementwise test) {
-        String symbol = test.symbol();
-        if (!OPPOSITES.containsKey(symbol) && !symbol.matches("!?~~?\\*?")) {
-            throw SqlException.unsupported(symbol + " with ANY or ALL", test.at());
-        }
-        String opposite = OPPOSITES.getOrDefault(symbol, symbol.startsWith("!") ? symbol.substring(1) : "!" + symbol);
-        Expr any = typing.any(test.all() ? opposite : symbol, expr(test.left()), expr(test.array()));
-        return test.all() ? Exprs.not(any) : any;
-    }
-
     private Expr cast(Term.Cast cast) {
-        if (cast.type().endsWith("bpchar")
-                && cast.modifiers().isEmpty()
-                && binder.catalog().isRead()) {
-            // The catalog's codes of one letter are text.
-            return cast(new Term.Cast(cast.operand(), cast.type().replace("bpchar", "varchar"), List.of(1), cast.at()));
-        } else if (namesObjectsInArray(cast)) {
-            return oidsOf(cast);
-        } else if (cast.operand() instanceof Term.Array array && cast.type().startsWith("_")) {
-            String element = cast.type().substring(1);
-            return typing.array(
-                    Lists.map(array.items(), item -> cast(new Term.Cast(item, element, cast.modifiers(), cast.at()))),
-                    Typing.type(cast.type()));
-        } else if (CatalogBinder.namesObjects(cast.type())) {
+        if (CatalogBinder.namesObjects(cast.type())) {
             return binder.catalog().oidOf(cast, expr(cast.operand()));
         } else if (cast.type().equals("regproc")) {
             return binder.catalog()
                     .function("regprocin", List.of(expr(cast.operand())), cast.at())
                     .orElseThrow();
         }
-        boolean toName = Typing.type(cast.type()).scalar() == Type.TEXT;
-        return typing.cast(toName ? named(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
-    }
-
-    private static boolean namesObjectsInArray(Term.Cast cast) {
-        return cast.type().startsWith("_")
-                && CatalogBinder.namesObjects(cast.type().substring(1));
-    }
-
-    /** An array such as {@code regtype[]} must be spelled out, since each name in it is a subquery. */
-    private Expr oidsOf(Term.Cast cast) {
-        List<Term> names = switch (cast.operand()) {
-            case Term.Array array -> array.items();
-            case Term.Text(String text, int at) ->
-                ((SqlArray) TextFormat.parse(Type.TEXT_ARRAY, text))
-                        .stream()
-                                .<Term>map(name -> name == null ? new Term.Null(at) : new Term.Text((String) name, at))
-                                .toList();
-            default -> null;
-        };
-        String element = cast.type().substring(1);
-        return names == null
-                ? unsupported(new Term.Unsupported(
-                        "a cast of a column to " + element + "[] is not supported", List.of(cast.operand()), cast.at()))
-                : typing.array(
-                        Lists.map(names, name -> cast(new Term.Cast(name, element, List.of(), cast.at()))),
-                        Type.OID_ARRAY);
+        boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
+        return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
     }
 
     /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */
@@ -297,9 +176,7 @@ final class TermBinder {
 
     private Expr infix(String symbol, Term left, Term right) {
         boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
-        if (symbol.equals("||")) {
-            return typing.operator(symbol, named(left), named(right));
-        } else if (!rows || !OPPOSITES.containsKey(symbol)) {
+        if (!rows || !OPPOSITES.containsKey(symbol)) {
             return typing.operator(symbol, expr(left), expr(right));
         }
         List<Expr> lefts = items(left);

@@ -1,7 +1,6 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,29 +55,17 @@ final class OperandParser {
         List<Term> items = terms.termsInParentheses();
         int dot = tokens.at();
         if (tokens.accept(".")) {
-            Token field = tokens.take();
-            // The one composite value that clients ask for has an array's elements and their places.
-            if (items.getFirst() instanceof Term.Call call
-                    && call.name().equals("information_schema._pg_expandarray")
-                    && field.text().matches("[xn]")) {
-                List<Term> args = field.text().equals("x")
-                        ? call.args()
-                        : Lists.concat(call.args(), List.of(new Term.Numeral("1", at)));
-                return new Term.Call(call.name() + "." + field.text(), args, at);
-            }
+            tokens.take();
             return new Term.Unsupported("a composite value is not supported", items, dot);
         }
         return items.size() == 1 ? items.getFirst() : new Term.Row(items, at);
     }
 
     private Term worded(int at) {
-        if (tokens.accept("array", "[")) {
-            tokens.refuse("an array of more than one dimension", "[");
-            List<Term> items = tokens.sees("]") ? List.of() : tokens.list(terms::term);
-            tokens.expect("]");
-            return new Term.Array(items, at);
-        } else if (tokens.accept("array")) {
-            return new Term.ArrayOfRows(subquery.get(), at);
+        tokens.refuse("an array", "array", "[");
+        if (tokens.accept("array")) {
+            var _ = subquery.get();
+            return Term.Unsupported.array(List.of(), at);
         } else if (tokens.accept("null")) {
             return new Term.Null(at);
         } else if (tokens.sees("true") || tokens.sees("false")) {
@@ -146,18 +133,29 @@ final class OperandParser {
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         String function = name.equals("trim") ? trimFunction() : name;
         List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
-        List<Query.Order> order = terms.orderBy();
+        tokens.refuse("ORDER BY in a call of " + name, "order");
         tokens.refuse("a named argument", "=>");
         tokens.expect(")");
-        boolean withinGroup = order.isEmpty() && tokens.accept("within", "group");
-        order = withinGroup ? tokens.inParentheses(terms::orderBy) : order;
+        tokens.refuse("WITHIN GROUP", "within", "group");
         Term filter = null;
         if (tokens.accept("filter", "(", "where")) {
             filter = terms.term();
             tokens.expect(")");
         }
-        Query.Window over = tokens.accept("over") ? new WindowParser(tokens, terms).over() : null;
-        return new Term.Call(function, args, distinct, order, withinGroup, filter, over, at);
+        if (name.equals("row_number") && args.isEmpty() && filter == null && tokens.accept("over", "(")) {
+            return rowNumber(at);
+        }
+        tokens.refuse("the window function " + name, "over");
+        return new Term.Call(function, args, distinct, filter, at);
+    }
+
+    private Term rowNumber(int at) {
+        List<Term> partition = tokens.accept("partition", "by") ? tokens.list(terms::term) : List.of();
+        Term key = tokens.accept("order", "by") ? terms.term() : null;
+        if (key == null || !tokens.accept(")")) {
+            throw SqlException.unsupported("the window function row_number", at);
+        }
+        return new Term.RowNumber(partition, key, at);
     }
 
     /** Some of the standard's functions have keywords where others have commas. */

@@ -31,11 +31,11 @@ final class QueryParser {
         int level = tokens.descend();
         List<Query.With> with = List.of();
         if (tokens.accept("with")) {
-            boolean recursive = tokens.accept("recursive");
-            with = tokens.list(() -> with(recursive));
+            tokens.refuse("WITH RECURSIVE", "recursive");
+            with = tokens.list(this::with);
         }
         Body body = unions();
-        List<Query.Order> orderBy = terms.orderBy();
+        List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
         Term offset = offset();
         Term limit = limit();
         offset = offset == null ? offset() : offset;
@@ -58,16 +58,21 @@ final class QueryParser {
         return subqueries.computeIfAbsent(tokens.since(start), _ -> query);
     }
 
-    private Query.With with(boolean recursive) {
+    private Query.With with() {
         Alias name = alias();
         tokens.expect("as");
         if (!tokens.accept("not", "materialized")) {
             tokens.accept("materialized");
         }
-        Query query = tokens.inParentheses(this::query);
-        tokens.refuse("SEARCH in a recursive query", "search");
-        tokens.refuse("CYCLE in a recursive query", "cycle");
-        return new Query.With(name, query, recursive);
+        return new Query.With(name, tokens.inParentheses(this::query));
+    }
+
+    private Query.Order order() {
+        Term term = terms.term();
+        tokens.refuse("ORDER BY USING", "using");
+        boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+        boolean nullsFirst = tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+        return new Query.Order(term, descending, nullsFirst);
     }
 
     private Term offset() {
@@ -115,11 +120,11 @@ final class QueryParser {
     }
 
     private SetOperator setOperator() {
-
-        String word = tokens.take().text().toUpperCase(Locale.ROOT);
-        if (tokens.accept("all")) {
-            return SetOperator.valueOf(word + "_ALL");
+        if (tokens.accept("union", "all")) {
+            return SetOperator.UNION_ALL;
         }
+        String word = tokens.take().text().toUpperCase(Locale.ROOT);
+        tokens.refuse(word + " ALL", "all");
         tokens.accept("distinct");
         return SetOperator.valueOf(word);
     }
@@ -132,7 +137,7 @@ final class QueryParser {
             return new Query.Values(tokens.list(this::row));
         } else if (tokens.accept("table")) {
             List<Query.Item> all = List.of(new Query.Item(new Term.Star(List.of(), tokens.at()), null));
-            return new Query.Select(false, List.of(), all, List.of(table()), null, List.of(), null, List.of());
+            return new Query.Select(false, List.of(), all, List.of(table()), null, List.of(), null);
         }
         tokens.expect("select");
         return select();
@@ -152,9 +157,8 @@ final class QueryParser {
         Term where = tokens.accept("where") ? terms.term() : null;
         List<Term> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
         Term having = tokens.accept("having") ? terms.term() : null;
-        List<Query.NamedWindow> windows =
-                tokens.accept("window") ? tokens.list(new WindowParser(tokens, terms)::definition) : List.of();
-        return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having, windows);
+        tokens.refuse("a window function", "window");
+        return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having);
     }
 
     private boolean endsSelectList() {
@@ -172,16 +176,10 @@ final class QueryParser {
 
     private Term groupKey() {
         tokens.refuse("GROUP BY DISTINCT", "distinct");
+        tokens.refuse("ROLLUP", "rollup", "(");
+        tokens.refuse("CUBE", "cube", "(");
+        tokens.refuse("GROUPING SETS", "grouping", "sets");
         int at = tokens.at();
-        if (tokens.accept("grouping", "sets")) {
-            int level = tokens.descend();
-            List<Term> sets = tokens.inParentheses(() -> tokens.list(this::groupKey));
-            tokens.ascendTo(level);
-            return new Term.GroupingSets(Term.GroupingSets.Form.LISTED, sets, at);
-        } else if (tokens.sees("rollup", "(") || tokens.sees("cube", "(")) {
-            var form = Term.GroupingSets.Form.valueOf(tokens.take().text().toUpperCase(Locale.ROOT));
-            return new Term.GroupingSets(form, terms.termsInParentheses(), at);
-        }
         return tokens.accept("(", ")") ? new Term.Row(List.of(), at) : terms.term();
     }
 
@@ -234,29 +232,14 @@ final class QueryParser {
         boolean lateral = tokens.accept("lateral");
         From from;
         if (tokens.seesSubquery()) {
-            from = new Query.Derived(tokens.inParentheses(this::query), lateral);
-        } else if (seesCall()) {
-            from = tableFunction();
+            Query query = SearchPath.accept(tokens).orElseGet(() -> tokens.inParentheses(this::query));
+            from = new Query.Derived(query, lateral);
         } else {
             from = tokens.sees("(") ? tokens.inParentheses(this::joins) : table();
         }
         from = tokens.accept("as") || tokens.seesName() ? new Query.Aliased(from, alias()) : from;
         tokens.refuse("TABLESAMPLE", "tablesample");
         return from;
-    }
-
-    private boolean seesCall() {
-        tokens.refuse("ROWS FROM", "rows", "from");
-        return tokens.peek().isWord()
-                && tokens.peek(tokens.peek(1).is(".") ? 3 : 1).is("(");
-    }
-
-    private From tableFunction() {
-        Term term = terms.term();
-        if (!(term instanceof Term.Call call)) {
-            throw SqlException.unsupported("this expression in FROM", term.at());
-        }
-        return new Query.TableFunction(call, tokens.accept("with", "ordinality"));
     }
 
     private From table() {

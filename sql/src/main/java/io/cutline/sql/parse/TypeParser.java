@@ -54,16 +54,7 @@ final class TypeParser {
             name = !modifiers.isEmpty() && modifiers.getFirst() <= 24 ? "float4" : "float8";
             modifiers = List.of();
         }
-        if (tokens.accept("array") || tokens.sees("[")) {
-            name = "_" + name;
-        }
-        // As in PostgreSQL, the sizes say nothing.
-        while (tokens.accept("[")) {
-            if (!tokens.sees("]")) {
-                modifier();
-            }
-            tokens.expect("]");
-        }
+        tokens.refuse("an array", "[");
         return new Term.Cast(operand, name, modifiers, at);
     }
 

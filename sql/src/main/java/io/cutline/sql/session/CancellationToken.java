@@ -2,7 +2,6 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Limit;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket;
@@ -19,40 +18,22 @@ final class CancellationToken implements AutoCloseable {
     static final String STATEMENT_TIMEOUT = "statement timeout (statement_timeout)";
 
     private final Scheduler scheduler;
-    private final Optional<Limit> byRole;
-    private final long startNanos;
     private Optional<Scheduler.Timer> timer = Optional.empty();
     private CutlineException reason;
     private Consumer<CutlineException> stop = _ -> {};
 
-    private Consumer<Optional<CutlineException>> closed = _ -> {};
+    private Runnable closed = () -> {};
     private Optional<Ticket> ticket = Optional.empty();
 
     /** @param timeout zero for none */
     CancellationToken(Scheduler scheduler, Duration timeout) {
-        this(scheduler, timeout, Optional.empty());
-    }
-
-    /** @param byRole ends the statement that long after now, whatever {@link #limitTo} is told */
-    CancellationToken(Scheduler scheduler, Duration timeout, Optional<Limit> byRole) {
         this.scheduler = scheduler;
-        this.byRole = byRole;
-        startNanos = scheduler.nanoTime();
         limitTo(timeout, STATEMENT_TIMEOUT);
     }
 
     /** Replaces the time limit by one that counts from now, or by none if it is zero. */
     void limitTo(Duration timeout, String cause) {
         timer.ifPresent(Scheduler.Timer::cancel);
-        if (byRole.isPresent()) {
-            Duration left = Duration.ofMillis(byRole.get().value()).minusNanos(scheduler.nanoTime() - startNanos);
-            if (timeout.isZero() || timeout.compareTo(left) >= 0) {
-                timer = Optional.of(scheduler.schedule(
-                        left.isNegative() ? Duration.ZERO : left,
-                        () -> cancel(byRole.get().describe())));
-                return;
-            }
-        }
         timer = timeout.isZero() ? Optional.empty() : Optional.of(scheduler.schedule(timeout, () -> cancel(cause)));
     }
 
@@ -99,18 +80,8 @@ final class CancellationToken implements AutoCloseable {
         ticket.ifPresent(held -> held.used(cpuNanos));
     }
 
-    /** The action is told why the statement failed, if it did. */
-    void onClose(Consumer<Optional<CutlineException>> action) {
+    void onClose(Runnable action) {
         closed = action;
-    }
-
-    /** Says why the statement has failed, before this is closed. */
-    synchronized void failed(RuntimeException failure) {
-        reason = CutlineException.of(failure);
-    }
-
-    private synchronized Optional<CutlineException> failure() {
-        return Optional.ofNullable(reason);
     }
 
     synchronized void check() {
@@ -135,6 +106,6 @@ final class CancellationToken implements AutoCloseable {
         timer.ifPresent(Scheduler.Timer::cancel);
         onCancel(_ -> {});
         ticket.ifPresent(Ticket::close);
-        closed.accept(failure());
+        closed.run();
     }
 }

@@ -2,7 +2,6 @@ package io.cutline.sql.session;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
-import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
@@ -11,7 +10,6 @@ import io.cutline.plan.logical.Plan;
 import io.cutline.plan.rewrite.LogicalPlanner;
 import io.cutline.sql.bind.Binder;
 import io.cutline.sql.bind.Bound;
-import io.cutline.sql.bind.Effect;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
@@ -20,14 +18,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * A planned query, with what it takes to run it. Any number of sessions may share it, unless it reads the catalog.
  *
- * @param baseTables those of the catalog's whose rows it holds
+ * @param listsIndices whether it holds the catalog's rows about which indices and fields there are
  */
 record Compiled(
         Statement.Mode mode,
@@ -37,12 +34,9 @@ record Compiled(
         List<Integer> instantParameters,
         List<String> settings,
         List<IndexInfo> indices,
-        Map<String, String> aliases,
         boolean usesZone,
         boolean readsCatalog,
-        Set<String> baseTables,
-        List<Effect> effects,
-        int impliedLiterals) {
+        boolean listsIndices) {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
 
     /** The tokens must be those of a {@link Statement.Read}. */
@@ -60,38 +54,21 @@ record Compiled(
             return tables.find(name, readable);
         };
         Bound bound = Binder.bind(read.query(), Lists.concat(declared, undeclared), zone, state, noting);
-        if (read.mode() == Statement.Mode.EXPLAIN_ANALYZE && !bound.effects().isEmpty()) {
-            throw ErrorCode.UNSUPPORTED.error("EXPLAIN ANALYZE of pg_cancel_backend or set_config is not supported");
-        }
         return new Compiled(
                 read.mode(),
                 LogicalPlanner.plan(bound.rows()),
-                read.mode() == Statement.Mode.RUN ? Effect.typed(bound.columns(), bound.effects()) : PLAN_COLUMNS,
+                read.mode() == Statement.Mode.RUN ? bound.columns() : PLAN_COLUMNS,
                 bound.parameterTypes(),
                 bound.instantParameters(),
                 bound.settings(),
                 bound.indices(),
-                bound.aliases(),
                 bound.usesZone(),
                 bound.readsCatalog(),
-                Set.copyOf(found),
-                read.mode() == Statement.Mode.RUN ? bound.effects() : List.of(),
-                bound.impliedLiterals());
+                found.stream().anyMatch(NodeTables.SCHEMA::contains));
     }
 
-    /** Whether it holds the catalog's rows about which indices and fields there are. */
-    boolean listsIndices() {
-        return !Collections.disjoint(baseTables, NodeTables.SCHEMA);
-    }
-
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields, or if an alias has moved. */
+    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */
     Optional<List<IndexInfo>> indicesIn(ClusterState state) {
-        for (Map.Entry<String, String> alias : aliases.entrySet()) {
-            List<IndexInfo> named = state.named(alias.getKey());
-            if (named.size() != 1 || !named.getFirst().name().equals(alias.getValue())) {
-                return Optional.empty();
-            }
-        }
         List<IndexInfo> current = new ArrayList<>(indices.size());
         for (IndexInfo then : indices) {
             IndexInfo now = state.indices().get(then.name());

@@ -11,8 +11,6 @@ import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.PooledCache;
 import io.cutline.sql.catalog.BaseTables;
 import io.cutline.sql.parse.Token;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +19,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -48,14 +45,12 @@ final class Compiler {
 
     private final Catalog catalog;
     private final BaseTables tables;
-    private final Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity;
     private final PooledCache<String, Compiled> plans;
     /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
     private final ThreadPoolExecutor planners;
 
     Compiler(Catalog catalog, ChildPool pool) {
         this.tables = BaseTables.NONE;
-        this.withActivity = Optional.empty();
         this.catalog = catalog;
         this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
         int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
@@ -77,12 +72,7 @@ final class Compiler {
         planners.allowCoreThreadTimeOut(true);
     }
 
-    private Compiler(
-            Catalog catalog,
-            BaseTables tables,
-            Optional<Function<Collection<String>, CompletableFuture<BaseTables>>> withActivity,
-            Compiler shared) {
-        this.withActivity = withActivity;
+    private Compiler(Catalog catalog, BaseTables tables, Compiler shared) {
         this.tables = tables;
         this.catalog = catalog;
         this.plans = shared.plans;
@@ -90,28 +80,12 @@ final class Compiler {
     }
 
     /** The same cache and threads, with another view of the indices. */
-    Compiler over(Catalog view, NodeTables itsTables, ClusterActivity everywhere) {
-        return new Compiler(view, itsTables, Optional.of(names -> itsTables.asking(everywhere, names)), this);
-    }
-
-    /** A planner's thread must not wait for other nodes, so a query that turns out to list their activity is planned twice. */
-    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
-        Planned planned = compileFromMemory(tokens, declared, zone, watch);
-        if (planned.compiled().baseTables().isEmpty()
-                || Collections.disjoint(planned.compiled().baseTables(), NodeTables.REMOTE)
-                || withActivity.isEmpty()) {
-            return planned;
-        }
-        return new Compiler(
-                        catalog,
-                        watch.await(withActivity.get().apply(planned.compiled().baseTables())),
-                        Optional.empty(),
-                        this)
-                .compile(tokens, declared, zone, watch);
+    Compiler over(Catalog view, BaseTables itsTables) {
+        return new Compiler(view, itsTables, this);
     }
 
     /** A name that is unknown here may have been created through another node a moment ago, so it asks before refusing. */
-    private Planned compileFromMemory(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
+    Planned compile(List<Token> tokens, List<Type> declared, Zone zone, CancellationToken watch) {
         ClusterState known = catalog.state();
         Planned planned;
         try {
@@ -177,7 +151,7 @@ final class Compiler {
                 && key.length() <= MAX_CACHED_KEY_LENGTH) {
             int bytes = 2 * key.length()
                     + PLAN_BYTES_PER_TOKEN
-                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size() + compiled.impliedLiterals());
+                            * (TOKENS_OF_ANY_PLAN + shape.tokens().size());
             plans.put(compiled.usesZone() ? inZone(key, shape.zone()) : key, compiled, bytes);
         }
         return compiled;

@@ -3,7 +3,6 @@ package io.cutline.sql.session;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Limit;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -38,10 +37,7 @@ final class Queries implements QueryResult.Owner {
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
     CancellationToken watch() {
-        active = new CancellationToken(
-                host.scheduler(),
-                settings.duration(Setting.STATEMENT_TIMEOUT),
-                host.caller().limit(Limit.Resource.STATEMENT_TIMEOUT));
+        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
         return active;
     }
 
@@ -69,7 +65,6 @@ final class Queries implements QueryResult.Owner {
                 run(query, values, snapshot),
                 () -> runAtNewerCut(query, values, watch, compiled.columns()),
                 compiled.columns(),
-                new Effects(compiled.effects(), host, settings, transaction, watch),
                 watch,
                 this);
         open.add(result);
@@ -79,8 +74,7 @@ final class Queries implements QueryResult.Owner {
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
-            if (snapshot.report().isPresent()
-                    && query.planned().compiled().effects().isEmpty()) {
+            if (snapshot.report().isPresent()) {
                 // Literals that were lifted are still in the tokens, and a query that has any has no other values.
                 host.recent()
                         .note(
@@ -177,14 +171,7 @@ final class Queries implements QueryResult.Owner {
         var dynamicFilterMode = Engine.DynamicFilterMode.valueOf(
                 settings.get(Setting.DYNAMIC_FILTER_MODE).toUpperCase(Locale.ROOT));
         snapshot.report().ifPresent(settings::noteCut);
-        return new Engine.Query(
-                planned.compiled().plan(),
-                params,
-                indices,
-                snapshot.cut(),
-                cache,
-                dynamicFilterMode,
-                host.caller().limit(Limit.Resource.QUERY_MEMORY));
+        return new Engine.Query(planned.compiled().plan(), params, indices, snapshot.cut(), cache, dynamicFilterMode);
     }
 
     @Override

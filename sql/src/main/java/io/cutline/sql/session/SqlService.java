@@ -4,16 +4,13 @@ import io.cutline.cluster.state.Catalog;
 import io.cutline.core.access.Caller;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
-import io.cutline.core.rpc.Transport;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
-import io.cutline.sql.Accounts;
 import io.cutline.sql.Session;
 import io.cutline.sql.Sessions;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Map;
 
 /** SQL for one node. It holds no resource but idle threads, which end by themselves. */
@@ -28,7 +25,6 @@ public final class SqlService implements Sessions {
             Compiler compiler,
             RecentQueries recent,
             Activity activity,
-            ClusterActivity everywhere,
             Caller caller) {
         Host seenBy(Caller other) {
             Catalog readable = new ReadableCatalog(catalog, other);
@@ -38,20 +34,16 @@ public final class SqlService implements Sessions {
                     engine,
                     scheduler,
                     clock,
-                    compiler.over(
-                            readable, new NodeTables(cuts, activity, clock, other, List.of(), List.of()), everywhere),
+                    compiler.over(readable, new NodeTables(cuts, activity, clock, other)),
                     recent,
                     activity,
-                    everywhere,
                     other);
         }
     }
 
     private final Host host;
 
-    public SqlService(
-            Catalog catalog, Cuts cuts, Engine engine, Transport transport, Scheduler scheduler, InstantSource clock) {
-        Activity activity = new Activity(scheduler::nanoTime, clock);
+    public SqlService(Catalog catalog, Cuts cuts, Engine engine, Scheduler scheduler, InstantSource clock) {
         this.host = new Host(
                 catalog,
                 cuts,
@@ -60,27 +52,17 @@ public final class SqlService implements Sessions {
                 clock,
                 new Compiler(catalog, engine.pool().child(MemoryUse.PLANS)),
                 new RecentQueries(clock, NodeSetting.KEEP_RECENT_QUERIES.time()),
-                activity,
-                new ClusterActivity(transport, catalog, activity),
+                new Activity(scheduler::nanoTime),
                 Caller.UNRESTRICTED);
     }
 
     @Override
     public Session open(Map<String, String> startup, Caller caller) {
-        return with(Accounts.NONE).open(startup, caller);
-    }
-
-    /** Sessions in which admins can manage these users and roles. */
-    public Sessions with(Accounts accounts) {
-        return (startup, caller) -> new SqlSession(host.seenBy(caller), new Settings(startup, caller), accounts);
+        return new SqlSession(host.seenBy(caller), new Settings(startup));
     }
 
     public Activity activity() {
         return host.activity();
-    }
-
-    public ClusterActivity everywhere() {
-        return host.everywhere();
     }
 
     public RecentQueries recentQueries() {
@@ -98,8 +80,7 @@ public final class SqlService implements Sessions {
                 host.clock(),
                 host.compiler(),
                 new RecentQueries(host.clock(), Duration.ZERO),
-                new Activity(host.scheduler()::nanoTime, host.clock()),
-                host.everywhere(),
+                new Activity(host.scheduler()::nanoTime),
                 host.caller());
         return new QueryReplay(unnoted, host.recent().samples(), limit).run();
     }

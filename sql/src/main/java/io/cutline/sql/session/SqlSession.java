@@ -1,19 +1,12 @@
 package io.cutline.sql.session;
 
-import com.google.common.collect.ImmutableMap;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
-import io.cutline.core.access.Audit;
-import io.cutline.core.access.Caller;
-import io.cutline.core.access.Right;
-import io.cutline.core.access.Rights;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.plan.algebra.Lists;
-import io.cutline.sql.Accounts;
 import io.cutline.sql.CopyResult;
-import io.cutline.sql.CursorCommand;
 import io.cutline.sql.Prepared;
 import io.cutline.sql.Result;
 import io.cutline.sql.Session;
@@ -34,15 +27,13 @@ final class SqlSession implements Session {
 
     private final SqlService.Host host;
     private final Compiler compiler;
-    private final Accounts accounts;
     private final Settings settings;
     private final Transaction transaction;
     private final Queries queries;
     private final SessionMemory memory;
     private final Map<String, Prepared> named = new HashMap<>();
 
-    SqlSession(SqlService.Host host, Settings settings, Accounts accounts) {
-        this.accounts = accounts;
+    SqlSession(SqlService.Host host, Settings settings) {
         this.host = host;
         this.compiler = host.compiler();
         this.settings = settings;
@@ -108,26 +99,14 @@ final class SqlSession implements Session {
     Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
         transaction.requireNotFailed();
         try (CancellationToken watch = queries.watch()) {
-            try {
-                return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
-            } catch (RuntimeException e) {
-                // It will never run, so this is where it goes on record.
-                list(tokens, watch);
-                failed(tokens, watch, e);
-                throw e;
-            }
+            return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
         }
     }
 
     private Prepared prepareOther(List<Token> tokens, List<Type> declared) {
         Statement statement = Parser.parse(tokens);
         if (statement instanceof Statement.Copy copy) {
-            return new PreparedDelivery(
-                    prepareQuery(copy.query(), declared), rows -> new CopyResult(rows, copy.format()), false);
-        } else if (statement
-                instanceof Statement.Declare(String name, List<Token> query, boolean held, boolean binary)) {
-            return new PreparedDelivery(
-                    prepareQuery(query, declared), rows -> new CursorCommand.Declare(name, rows, held, binary), !held);
+            return new PreparedCopy(prepareQuery(copy.query(), declared), copy.format());
         }
         List<Type> types = Lists.map(declared, type -> type == Type.UNKNOWN ? Type.TEXT : type);
         return new PreparedCommand((Statement.Command) statement, types);
@@ -135,13 +114,8 @@ final class SqlSession implements Session {
 
     @Override
     public Result execute(Prepared statement, List<Object> values) {
-        if (statement instanceof PreparedDelivery other) {
-            return guarded(() -> {
-                if (other.needsTransaction()) {
-                    transaction.requireBlock("DECLARE CURSOR");
-                }
-                return other.delivery().apply(execute(other.query(), values));
-            });
+        if (statement instanceof PreparedCopy copy) {
+            return new CopyResult(execute(copy.query(), values), copy.format());
         }
         return guarded(() -> statement instanceof PreparedQuery query
                 ? started(query.tokens(), watch -> queries.start(query, values, watch))
@@ -152,36 +126,19 @@ final class SqlSession implements Session {
         transaction.requireNotFailed();
         memory.requireRoom();
         CancellationToken watch = queries.watch();
-        list(tokens, watch);
+        host.activity().begin(host.caller(), tokens, watch);
         try {
-            watch.awaitAdmission(host.engine()
-                    .admission()
-                    .enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT), host.caller()));
+            watch.awaitAdmission(
+                    host.engine().admission().enter(Shape.hash(tokens), settings.duration(Setting.MAX_QUEUE_WAIT)));
             return watch.forClient(() -> query.apply(watch));
         } catch (RuntimeException e) {
-            failed(tokens, watch, e);
             watch.close();
             throw e;
         }
     }
 
-    private void list(List<Token> tokens, CancellationToken watch) {
-        host.activity()
-                .begin(host.caller(), settings.processId(), settings.get(Setting.APPLICATION_NAME), tokens, watch);
-    }
-
-    private void failed(List<Token> tokens, CancellationToken watch, RuntimeException failure) {
-        watch.failed(failure);
-        if (CutlineException.of(failure).code() == ErrorCode.INDEX_NOT_FOUND
-                && host.catalog() instanceof ReadableCatalog readable) {
-            readable.auditHidden(tokens);
-        }
-    }
-
     private Result command(PreparedCommand prepared) {
-        boolean recovers =
-                prepared.command() instanceof Statement.End || prepared.command() instanceof Statement.RollbackTo;
-        if (!recovers && !prepared.isEmpty()) {
+        if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
             transaction.requireNotFailed();
         }
         return switch (prepared.command()) {
@@ -204,45 +161,9 @@ final class SqlSession implements Session {
                 yield assign(begin.tag(), begin.modes());
             }
             case Statement.End end -> TextResult.done(transaction.end(end.commit()) ? "COMMIT" : "ROLLBACK");
-            case Statement.Savepoint(String name) -> {
-                transaction.savepoint(name);
-                yield TextResult.done("SAVEPOINT");
-            }
-            case Statement.Release(String name) -> {
-                transaction.release(name);
-                yield TextResult.done("RELEASE");
-            }
-            case Statement.RollbackTo(String name) -> {
-                transaction.rollBackTo(name);
-                yield TextResult.done("ROLLBACK");
-            }
-            case Statement.Fetch(String cursor, long rows, boolean move) -> new CursorCommand.Fetch(cursor, rows, move);
-            case Statement.Close(String cursor) ->
-                new CursorCommand.Close(cursor, cursor == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
-            case Statement.Unlisten _ -> TextResult.done("UNLISTEN");
             case Statement.Deallocate deallocate -> deallocate(deallocate.name());
             case Statement.Discard discard -> discard(discard.what());
-            case Statement.Access access -> changeAccess(access);
         };
-    }
-
-    /** It holds at once, and so could not be rolled back. */
-    private Result changeAccess(Statement.Access statement) {
-        Caller caller = host.caller();
-        caller.require(Right.ADMIN, Rights.EVERY_INDEX);
-        if (status() != Status.IDLE) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error(statement.tag(), " cannot run inside a transaction block");
-        }
-        String sqlState = "00000";
-        try {
-            accounts.change(statement.changes().apply(accounts::hash));
-            return TextResult.done(statement.tag());
-        } catch (RuntimeException e) {
-            sqlState = CutlineException.of(e).code().sqlState();
-            throw e;
-        } finally {
-            caller.audit().log(Audit.Event.CHANGE, ImmutableMap.of("sql", statement.text(), "sqlstate", sqlState));
-        }
     }
 
     private Result assign(String tag, List<Statement.Assign> assignments) {
@@ -272,7 +193,6 @@ final class SqlSession implements Session {
             }
             deallocate(null);
             settings.resetAll();
-            return new CursorCommand.Close(null, "DISCARD ALL");
         }
         return TextResult.done("DISCARD " + what);
     }
@@ -333,16 +253,6 @@ final class SqlSession implements Session {
     @Override
     public Status status() {
         return transaction.status();
-    }
-
-    @Override
-    public Subtransaction subtransaction() {
-        return transaction.innermost();
-    }
-
-    @Override
-    public int processId() {
-        return settings.processId();
     }
 
     @Override

@@ -18,10 +18,6 @@ final class Transaction {
     private Instant began;
     private boolean hasQueried;
     private HeldCut held;
-
-    /** Null outside BEGIN. */
-    private Savepoints savepoints;
-
     private long newestCut;
 
     Transaction(SqlService.Host host, Settings settings) {
@@ -39,7 +35,6 @@ final class Transaction {
             status = Session.Status.IN_TRANSACTION;
             began = host.clock().instant();
             hasQueried = false;
-            savepoints = new Savepoints(settings);
             settings.begin();
         }
     }
@@ -48,11 +43,7 @@ final class Transaction {
     boolean end(boolean commit) {
         boolean committed = commit && status != Session.Status.FAILED;
         if (status != Session.Status.IDLE) {
-            if (!committed) {
-                savepoints.rollBackAll();
-            }
-            savepoints = null;
-            settings.end();
+            settings.end(committed);
         }
         status = Session.Status.IDLE;
         dropCut();
@@ -62,37 +53,7 @@ final class Transaction {
     void fail() {
         if (status == Session.Status.IN_TRANSACTION) {
             status = Session.Status.FAILED;
-            savepoints.fail();
-            // After a rollback to a savepoint, it must go on reading at the same cut.
-            if (savepoints.isEmpty()) {
-                dropCut();
-            }
-        }
-    }
-
-    Session.Subtransaction innermost() {
-        return savepoints == null ? () -> false : savepoints.innermost();
-    }
-
-    void savepoint(String name) {
-        requireBlock("SAVEPOINT");
-        savepoints.add(name);
-    }
-
-    void release(String name) {
-        requireBlock("RELEASE SAVEPOINT");
-        savepoints.release(name);
-    }
-
-    void rollBackTo(String name) {
-        requireBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.rollBackTo(name);
-        status = Session.Status.IN_TRANSACTION;
-    }
-
-    void requireBlock(String statement) {
-        if (status == Session.Status.IDLE) {
-            throw ErrorCode.NO_TRANSACTION.error(statement, " can only be used in transaction blocks");
+            dropCut();
         }
     }
 
@@ -111,11 +72,8 @@ final class Transaction {
         }
         String isolation = settings.get(Setting.TRANSACTION_ISOLATION);
         settings.set(assign.name(), assign.value(), assign.local() || ofTransaction);
-        if (ofTransaction
-                && (hasQueried || !savepoints.isEmpty())
-                && !isolation.equals(settings.get(Setting.TRANSACTION_ISOLATION))) {
-            throw ErrorCode.ACTIVE_TRANSACTION.error(
-                    "SET TRANSACTION ISOLATION LEVEL must be called before any query or savepoint");
+        if (ofTransaction && hasQueried && !isolation.equals(settings.get(Setting.TRANSACTION_ISOLATION))) {
+            throw ErrorCode.ACTIVE_TRANSACTION.error("SET TRANSACTION ISOLATION LEVEL must be called before any query");
         }
     }
 

@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
- * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create} or with its version, so a row
- * whose fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
+ * Sends rows to an index, several bulks at a time. Each row has a fixed id and is sent as a {@code create}, so a row whose
+ * fate is unknown can be sent again: whichever copy comes second is refused, however late it is.
  */
 final class Importer {
     private static final int SENDERS = 4;
@@ -40,7 +40,7 @@ final class Importer {
     private final Router router;
     private final BulkClient bulks;
     private final String index;
-    private final OnClash onClash;
+    private final boolean idsMayClash;
     private final Consumer<Row.Rejected> onRejection;
     private final AtomicLong saved = new AtomicLong();
     private final AtomicLong present = new AtomicLong();
@@ -50,19 +50,12 @@ final class Importer {
     /** @param present rows that were in the index before they were first sent */
     record Tally(long saved, long present, long rejected) {}
 
-    /** What to do when a document has a row's id already. */
-    enum OnClash {
-        SKIP,
-        REJECT_IF_DIFFERENT,
-        /** Only for rows that have versions. */
-        REPLACE_OLDER
-    }
-
-    Importer(Router router, String index, OnClash onClash, Consumer<Row.Rejected> onRejection) {
+    /** @param idsMayClash whether a document that has a row's id may be anything but that row */
+    Importer(Router router, String index, boolean idsMayClash, Consumer<Row.Rejected> onRejection) {
         this.router = router;
         this.bulks = new BulkClient(router, TIMEOUT);
         this.index = index;
-        this.onClash = onClash;
+        this.idsMayClash = idsMayClash;
         this.onRejection = onRejection;
     }
 
@@ -79,24 +72,6 @@ final class Importer {
                 throw e;
             }
         }));
-        return new Tally(saved.get(), present.get(), rejected.get());
-    }
-
-    /** Sends rows that are at hand, on the caller's thread. */
-    Tally send(List<Row.Document> documents) {
-        var each = documents.iterator();
-        Rows rows = new Rows() {
-            @Override
-            public Optional<Row> next() {
-                return each.hasNext() ? Optional.of(each.next()) : Optional.empty();
-            }
-
-            @Override
-            public void close() {}
-        };
-        for (var bulk = nextBulk(rows); !bulk.isEmpty(); bulk = nextBulk(rows)) {
-            save(bulk);
-        }
         return new Tally(saved.get(), present.get(), rejected.get());
     }
 
@@ -165,7 +140,7 @@ final class Importer {
                 } else if (!ROW_AT_FAULT.contains(status)) {
                     throw stopped(row, reason);
                 }
-                reject(row.line(), row.version().isPresent() ? row.id() + ": " + reason : reason);
+                reject(row.line(), reason);
             }
         }
         return true;
@@ -173,8 +148,7 @@ final class Importer {
 
     private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
         try {
-            if (onClash == OnClash.REJECT_IF_DIFFERENT
-                    && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
+            if (idsMayClash && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
                 reject(row.line(), "another document has the id " + row.id());
             } else {
                 (sentBefore ? saved : present).incrementAndGet();
@@ -191,20 +165,14 @@ final class Importer {
     }
 
     private IllegalStateException stopped(Row.Document row, String reason) {
-        String place = row.version().isPresent() ? "document " + row.id() : "line " + row.line();
-        return new IllegalStateException("loading %s stopped at %s: %s".formatted(index, place, reason));
+        return new IllegalStateException("loading %s stopped at line %d: %s".formatted(index, row.line(), reason));
     }
 
     private String body(List<Row.Document> rows) {
-        String verb = onClash == OnClash.REPLACE_OLDER ? "index" : "create";
-        String action = "{\"" + verb + "\":{\"_index\":" + Json.write(index) + ",\"_id\":";
+        String action = "{\"create\":{\"_index\":" + Json.write(index) + ",\"_id\":";
         StringBuilder body = new StringBuilder();
         for (Row.Document row : rows) {
-            body.append(action).append(Json.write(row.id()));
-            row.version()
-                    .ifPresent(version -> body.append(",\"version_type\":\"external\",\"version\":")
-                            .append(version));
-            body.append("}}\n");
+            body.append(action).append(Json.write(row.id())).append("}}\n");
             body.append(row.source()).append('\n');
         }
         return body.toString();

@@ -35,7 +35,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
         // Equal keys can print differently, as 1.0 and 1.00 do, and a group must not be named after a row that has
         // gone.
         for (Expr key : Rewrites.refs(types, aggregate.groupBy())) {
-            if (key.type().hasSpellings()) {
+            if (hasSpellings(key.type())) {
                 measures.add(spelling(key));
             }
         }
@@ -49,27 +49,28 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
         return measures;
     }
 
-    /** A measure has one value, and the count of distinct rows needs several. A seed has no order, and no real is summed exactly. */
+    /** A measure has one value, and the count of distinct rows needs several. */
     static boolean supports(Plan.Aggregate aggregate) {
-        return aggregate.calls().stream()
-                .allMatch(call -> call.args().size() <= 1
-                        && call.kind() != AggregateCall.Kind.ARRAY_AGG
-                        && !(isSum(call) && call.type() == Type.REAL));
+        return aggregate.calls().stream().allMatch(call -> call.args().size() <= 1);
     }
 
     /** Whether its rows cannot depend on the order of its input. */
     static boolean isRepeatable(Plan.Aggregate aggregate) {
         List<Type> types = aggregate.input().types();
-        return aggregate.groupBy().stream().map(types::get).noneMatch(Type::hasSpellings)
+        return aggregate.groupBy().stream().map(types::get).noneMatch(Measure::hasSpellings)
                 && aggregate.calls().stream().allMatch(call -> switch (call.kind()) {
                     case COUNT, BOOL_AND, BOOL_OR -> true;
-                    case MIN, MAX -> !call.type().hasSpellings();
+                    case MIN, MAX -> !hasSpellings(call.type());
                     case SUM, AVG ->
                         call.type() != Type.DOUBLE
                                 && !(call.distinct()
-                                        && valueOf(call, types).type().hasSpellings());
-                    default -> false;
+                                        && hasSpellings(valueOf(call, types).type()));
+                    case ANY_VALUE -> false;
                 });
+    }
+
+    private static boolean hasSpellings(Type type) {
+        return type == Type.DOUBLE || type == Type.NUMERIC || type == Type.INTERVAL;
     }
 
     private static boolean isSum(AggregateCall call) {
@@ -96,7 +97,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
             case MAX, BOOL_OR -> extreme(call, value, true);
             case COUNT -> call.distinct() ? opaque(call, value) : count(value);
             case SUM, AVG -> call.distinct() || value.type() == Type.INTERVAL ? opaque(call, value) : sum(call, value);
-            default -> opaque(call, value);
+            case ANY_VALUE -> opaque(call, value);
         };
     }
 

@@ -2,13 +2,11 @@ package io.cutline.core.expr.aggregate;
 
 import io.cutline.core.data.Interval;
 import io.cutline.core.expr.AggregateCall;
-import io.cutline.core.expr.value.Doubles;
 import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.Numerics;
-import io.cutline.core.expr.value.Reals;
 import java.math.BigDecimal;
 
-/** {@code sum} and {@code avg} of numerics and intervals, and {@code sum} of reals. */
+/** {@code sum} and {@code avg} of numerics and intervals. */
 final class ObjectSum extends BoxedAccumulator {
     ObjectSum(AggregateCall call) {
         super(call);
@@ -16,9 +14,6 @@ final class ObjectSum extends BoxedAccumulator {
 
     @Override
     Object combine(Object earlier, Object later) {
-        if (earlier instanceof Float sum) {
-            return Reals.narrow(Doubles.add(sum, (Float) later));
-        }
         return earlier instanceof BigDecimal sum
                 ? sum.add((BigDecimal) later)
                 : Intervals.add((Interval) earlier, (Interval) later);

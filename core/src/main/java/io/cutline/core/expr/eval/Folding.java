@@ -85,8 +85,7 @@ public final class Folding {
             long before = call.args().stream()
                     .mapToLong(arg -> ObjectVector.widthOf(((Expr.Literal) arg).value()))
                     .sum();
-            // The items of a list take no more in an array than they did as literals.
-            return call.op() == Op.ARRAY || isWorthKeeping(folded, before) ? folded : call;
+            return isWorthKeeping(folded, before) ? folded : call;
         } catch (CutlineException _) {
             return call;
         }

@@ -20,7 +20,7 @@ public final class Instants {
 
     /** Notes that a column holds these values, or what an aggregate makes of them, and returns it. */
     public <T extends Expr> T define(T column, List<? extends Expr> sources) {
-        if (column.type().scalar() != Type.TIMESTAMP) {
+        if (column.type() != Type.TIMESTAMP) {
             return column;
         } else if (sources.stream().anyMatch(this::isInstant)) {
             local.remove(column);
@@ -31,7 +31,7 @@ public final class Instants {
     }
 
     boolean isInstant(Expr expr) {
-        return expr.type().scalar() == Type.TIMESTAMP
+        return expr.type() == Type.TIMESTAMP
                 && !local.contains(expr)
                 && switch (expr) {
                     case Expr.Ref _, Expr.Subresult _ -> true;

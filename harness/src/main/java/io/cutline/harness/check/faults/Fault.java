@@ -41,24 +41,21 @@ public enum Fault {
     RECREATE_SPLIT,
     HUNGRY_QUERY,
     CHANGE_REPLICAS,
-    SPLIT,
     QUERY_FLOOD,
     WRITE_FLOOD,
     WIPE_IN_FLOOD,
     STALLED_CLIENTS,
     ROTTING_FILES,
-    ADD_NODE,
-    UPGRADE,
-    DOWNGRADE;
+    ADD_NODE;
 
     private static final Duration SHORT = Duration.ofSeconds(8);
 
     /** Longer than {@code max_staleness}, for which queries can make do with an old cut. */
     private static final Duration LONG = Duration.ofSeconds(40);
 
-    /** The others are dealt only by name: one needs files that take half a minute to appear, one is never undone, and two need another build. */
+    /** The others are dealt only by name: one needs files that take half a minute to appear, and one is never undone. */
     public static List<Fault> usual() {
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE, UPGRADE, DOWNGRADE)));
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE)));
     }
 
     public Optional<Rig.Part> needs() {

@@ -95,21 +95,14 @@ final class Stories {
             case CHANGE_REPLICAS ->
                 () -> new ReplicaChanges(cluster, notebook, random)
                         .dealTo(victim, others(victim).getFirst());
-            case SPLIT -> () -> {};
             case QUERY_FLOOD -> overloads::floodWithQueries;
             case WRITE_FLOOD -> overloads::floodWithWrites;
             case WIPE_IN_FLOOD -> () -> overloads.wipeDuringFlood(victim, others(victim));
             case STALLED_CLIENTS -> () -> overloads.stallClients(victim);
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
-            case UPGRADE, DOWNGRADE -> () -> rig.switchBuild(victim);
         };
-        if (step.inSplit().isPresent() || step.fault() == Fault.SPLIT) {
-            new Splits(cluster.nodes(), notebook, random)
-                    .strike(rig, step.inSplit().orElse(Splits.Window.WHOLE), story);
-        } else {
-            story.run();
-        }
+        story.run();
     }
 
     private void restart(int victim, Runnable meanwhile) {

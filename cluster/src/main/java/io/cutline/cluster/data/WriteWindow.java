@@ -1,0 +1,163 @@
+package io.cutline.cluster.data;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.UUID;
+import java.util.function.LongSupplier;
+
+/**
+ * Whether this node takes another bulk for one index, judged by how long the writes that it has taken wait. Thread-safe.
+ *
+ * <p>It takes everything until writes queue. From then on it keeps no more under way to a group than that group has answered in
+ * the last {@link #WAIT_NANOS}, so by Little's law a write that is taken waits about that long, whatever is offered. A group that
+ * has stopped answering has a fault, which refusing others' writes would not mend, and is left out.
+ */
+final class WriteWindow {
+    private static final long WAIT_NANOS = Duration.ofMillis(700).toNanos();
+
+    /** Well below the wait, since by the time that one write is this late, a flood has queued several times as much behind it. */
+    private static final long LATE_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** A flood is over when nothing has been refused for this long. */
+    private static final long FLOOD_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long STOPPED_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** In a flood a sound group may be silent for seconds, while it flushes, and taking more then would bury it. */
+    private static final long STOPPED_IN_FLOOD_NANOS = Duration.ofSeconds(8).toNanos();
+
+    /** At an unchanged rate, a failover gathers fewer windows' worth than this. */
+    private static final int WINDOWS_IN_A_FAILOVER = 4;
+
+    /** A few clients that each wait for their answer slow down by themselves, however large their bulks. */
+    private static final int ALWAYS_BULKS = 16;
+
+    /** More than is under way on a slow link at ordinary rates. */
+    private static final long ALWAYS_BYTES = 2 << 20;
+
+    private static final class Group {
+        /** The oldest first. */
+        final SequencedSet<Sent> underWay = new LinkedHashSet<>();
+
+        long bytesUnderWay;
+
+        /** As of the last answer. It fades exponentially, so at a steady rate it is what is answered in {@link #WAIT_NANOS}. */
+        double windowBytes;
+
+        long answeredNanos;
+
+        /** Whether a bulk was refused at or since its last answer. */
+        boolean flooded;
+
+        Group(long now) {
+            answeredNanos = now;
+        }
+
+        double windowAt(long now) {
+            return windowBytes * Math.exp((double) (answeredNanos - now) / WAIT_NANOS);
+        }
+
+        long waitNanos(long now) {
+            return underWay.isEmpty() ? 0 : now - underWay.getFirst().sentNanos;
+        }
+
+        long silenceNanos(long now) {
+            return Math.min(waitNanos(now), now - answeredNanos);
+        }
+
+        boolean hasStopped(long now) {
+            return silenceNanos(now) >= (flooded ? STOPPED_IN_FLOOD_NANOS : STOPPED_NANOS);
+        }
+
+        /** Whether its writes are late because there are too many, and not merely because its leader is being replaced. */
+        boolean isQueueing(long now) {
+            return waitNanos(now) > LATE_NANOS
+                    && (silenceNanos(now) < LATE_NANOS || bytesUnderWay > WINDOWS_IN_A_FAILOVER * windowBytes);
+        }
+    }
+
+    /** Writes on their way to one group. */
+    final class Sent {
+        private final Group group;
+        private final long bytes;
+        private final long sentNanos = clock.getAsLong();
+
+        private Sent(Group group, long bytes) {
+            this.group = group;
+            this.bytes = bytes;
+        }
+
+        void ended(boolean answered) {
+            synchronized (WriteWindow.this) {
+                boolean wasUnderWay = group.underWay.remove(this);
+                assert wasUnderWay;
+                group.bytesUnderWay -= bytes;
+                if (answered) {
+                    long now = clock.getAsLong();
+                    group.windowBytes = group.windowAt(now) + bytes;
+                    group.answeredNanos = now;
+                    group.flooded = isFlooded(now);
+                }
+            }
+        }
+    }
+
+    private final LongSupplier clock;
+    private final Map<UUID, Group> groups = new HashMap<>();
+    private int bulks;
+    private long floodUntilNanos;
+
+    WriteWindow(LongSupplier clock) {
+        this.clock = clock;
+        floodUntilNanos = clock.getAsLong();
+    }
+
+    synchronized boolean admits() {
+        if (bulks < ALWAYS_BULKS) {
+            return true;
+        }
+        long now = clock.getAsLong();
+        long bytes = 0;
+        boolean full = false;
+        for (Group group : groups.values()) {
+            if (!group.hasStopped(now)) {
+                bytes += group.bytesUnderWay;
+                full |= (isFlooded(now) || group.isQueueing(now)) && group.bytesUnderWay > group.windowAt(now);
+            }
+        }
+        if (!full || bytes < ALWAYS_BYTES) {
+            return true;
+        }
+        floodUntilNanos = now + FLOOD_NANOS;
+        groups.values().forEach(group -> group.flooded |= !group.hasStopped(now));
+        return false;
+    }
+
+    private boolean isFlooded(long now) {
+        return now - floodUntilNanos < 0;
+    }
+
+    synchronized void bulkBegan() {
+        bulks++;
+    }
+
+    synchronized void bulkEnded() {
+        assert bulks > 0;
+        bulks--;
+    }
+
+    synchronized boolean isIdle() {
+        return bulks == 0;
+    }
+
+    synchronized Sent send(UUID to, long bytes) {
+        Group group = groups.computeIfAbsent(to, _ -> new Group(clock.getAsLong()));
+        Sent sent = new Sent(group, bytes);
+        group.underWay.addLast(sent);
+        group.bytesUnderWay += bytes;
+        return sent;
+    }
+}
