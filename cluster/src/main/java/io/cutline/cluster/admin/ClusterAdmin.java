@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -43,6 +44,9 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Duration OPEN_LIMIT = Duration.ofMinutes(2);
     /** Time for a failover of the metadata, and then for a silent node's lease to lapse. */
     private static final Duration DELETE_LIMIT = Duration.ofSeconds(20);
+
+    /** Time for replicas to open, or for a node that has just gone to be listed as down. */
+    private static final Duration DECISION_LIMIT = Duration.ofSeconds(15);
 
     private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
@@ -160,17 +164,18 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 awaitDeleted(name, new Command.ForceDeletion(deleted.get()));
                 return;
             }
-            IndexInfo index = state.requireIndex(name);
-            Survey survey =
-                    new Survey(state, true, replicas.ask(state.nodes().keySet()).get());
+            Survey survey = awaitDecided(
+                    () -> {
+                        ClusterState now = metadata.syncPatiently().get();
+                        return new Survey(
+                                now, true, replicas.ask(now.nodes().keySet()).get());
+                    },
+                    now -> now.requireIndex(name).groups());
+            IndexInfo index = survey.state().requireIndex(name);
             RandomGenerator random = new SecureRandom();
             List<GroupChange> changes = index.groups().stream()
                     .filter(group -> group.started() && survey.leader(group).isEmpty())
-                    .map(group -> new GroupChange(
-                            group,
-                            survey.survivors(group).isEmpty()
-                                    ? InitialPlacement.replacement(state, index.settings(), group, random)
-                                    : group.rescuedOn(survey.survivors(group))))
+                    .map(group -> new GroupChange(group, whatIsLeft(survey, index, group, random)))
                     .toList();
             LOG.warn("An operator accepts a loss of writes to index [{}]: {}", name, changes);
             long version = change(new Command.AcceptLoss(name, changes));
@@ -181,6 +186,36 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             }
             awaitOpen(name);
         });
+    }
+
+    private static GroupInfo whatIsLeft(Survey survey, IndexInfo index, GroupInfo group, RandomGenerator random) {
+        List<String> survivors = survey.survivors(group);
+        GroupInfo left = survivors.isEmpty()
+                ? InitialPlacement.replacement(survey.state(), index.settings(), group, random)
+                : group.rescuedOn(survivors);
+        return left.excusedIf(group.rescue().excused() || !survivors.containsAll(group.voterHosts()));
+    }
+
+    /** An override deletes the replicas that it goes on without, so it acts only on a survey that leaves no doubt about any. */
+    private Survey awaitDecided(Task<Survey> look, Function<ClusterState, List<GroupInfo>> groups)
+            throws InterruptedException, ExecutionException {
+        long start = System.nanoTime();
+        while (true) {
+            Survey survey = look.run();
+            Set<String> undecided = new TreeSet<>();
+            groups.apply(survey.state()).forEach(group -> undecided.addAll(survey.undecided(group)));
+            if (undecided.isEmpty()) {
+                return survey;
+            }
+            if (System.nanoTime() - start > DECISION_LIMIT.toNanos()) {
+                throw ErrorCode.UNAVAILABLE.error(
+                        "nothing was changed, since nodes ",
+                        undecided,
+                        " may still have intact replicas, which are not open. See the cluster's health, and try again. ",
+                        "To go on without those nodes, stop them first");
+            }
+            Thread.sleep(SURVEY_EVERY);
+        }
     }
 
     /** A survivor that went on under the old epoch would answer old cuts with new writes, so each must have {@code version}. */
@@ -222,8 +257,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                     .group();
             Set<String> nodes = new TreeSet<>(metadata.state().nodes().keySet());
             nodes.addAll(group.hosts());
-            Survey survey =
-                    new Survey(metadata.state(), false, replicas.ask(nodes).get());
+            Survey survey = awaitDecided(
+                    () -> new Survey(
+                            metadata.state(), false, replicas.ask(nodes).get()),
+                    _ -> List.of(group));
             List<String> survivors = survey.survivors(group);
             if (survey.leader(group).isPresent()) {
                 throw ErrorCode.BAD_REQUEST.error("the metadata has a leader, so there is no loss to accept");

@@ -1,5 +1,6 @@
 package io.cutline.cluster.admin;
 
+import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
 import io.cutline.cluster.state.ClusterState;
@@ -41,6 +42,26 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                         node -> -running(group, node).orElseThrow().status().appliedIndex()))
                 .limit(Math.max(0, GroupInfo.MAX_VOTERS - voters.size()));
         return Stream.concat(voters.stream(), learners).toList();
+    }
+
+    /**
+     * The hosts of a group without a leader that are neither gone nor survivors, and have not said that they lack its data.
+     * A replica that is still opening is such a one, and so is one on a full disk. Only a current state tells who is up.
+     */
+    List<String> undecided(GroupInfo group) {
+        if (leader(group).isPresent()) {
+            return List.of();
+        }
+        return group.hosts().stream()
+                .filter(node -> reports.containsKey(node) || (current && state.isUp(node)))
+                .filter(node -> report(group, node).filter(Survey::isDecided).isEmpty())
+                .toList();
+    }
+
+    private static boolean isDecided(ReplicaReport report) {
+        return report.running()
+                .map(running -> running.status().role() != RaftReplica.Role.FAILED)
+                .orElse(!report.intact() && !report.trouble().isEmpty());
     }
 
     private List<String> intact(GroupInfo group, List<String> nodes) {

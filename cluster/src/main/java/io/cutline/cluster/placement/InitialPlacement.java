@@ -49,7 +49,8 @@ public final class InitialPlacement {
     public static GroupInfo replacement(
             ClusterState state, IndexSettings settings, GroupInfo old, RandomGenerator random) {
         List<String> members = places(state, 1, settings.replicas() + 1, random).getFirst();
-        return unstarted(old.firstShard(), old.shardCount(), members, random);
+        return unstarted(old.firstShard(), old.shardCount(), members, random)
+                .excusedIf(old.rescue().excused());
     }
 
     /** The first of the nodes are in different zones, and vote. */

@@ -45,7 +45,8 @@ public interface Admin {
      * Lets each group of the index that has no leader go on with the replicas on the nodes that are up, or empty if there
      * are none. Acknowledged writes may be lost, so the index gets a new epoch. It gets one too if every group has a
      * leader, which is the way out when a leader has come back without some of its writes. If the index is being deleted, the
-     * deletion stops waiting for its groups to be fenced.
+     * deletion stops waiting for its groups to be fenced. It fails with UNAVAILABLE, and changes nothing, if a node that is up
+     * may have an intact replica of such a group and does not open it soon.
      */
     CompletableFuture<Void> acceptDataLoss(String index);
 

@@ -86,10 +86,13 @@ public record ClusterState(
 
     /**
      * Whether a write to this group would be on one disk only, although the index has replicas and the cluster has three
-     * members that hold data, up or not. After an accepted loss, the operator has chosen to go on with what is left.
+     * members that hold data, up or not. A group that an accepted loss left on one is excused until it has had a second.
      */
     public boolean awaitsSecondReplica(IndexInfo index, GroupInfo group) {
-        return group.members().size() == 1 && index.settings().replicas() > 0 && index.epoch() == 0 && staying() >= 3;
+        return group.members().size() == 1
+                && index.settings().replicas() > 0
+                && !group.rescue().excused()
+                && staying() >= 3;
     }
 
     /** A founding voter counts, although it may not have been listed yet. */

@@ -1,5 +1,6 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.wire.Added;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -31,9 +32,13 @@ public record GroupInfo(
      * group has dropped.
      *
      * @param number counts them from 1
+     * @param excused an accepted loss left the group one member, and it has had no second since
      */
-    public record Rescue(int number, List<String> survivors) {
-        public static final Rescue NONE = new Rescue(0, List.of());
+    public record Rescue(
+            int number,
+            List<String> survivors,
+            @Added(tag = 0) boolean excused) {
+        public static final Rescue NONE = new Rescue(0, List.of(), false);
     }
 
     /** A started group. */
@@ -99,7 +104,14 @@ public record GroupInfo(
     /** This group, started and at rest on these nodes. */
     public GroupInfo settledOn(List<String> nodes) {
         return new GroupInfo(
-                id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue);
+                        id, firstShard, shardCount, nodes, nodes, List.of(), learners.promoted(nodes), true, rescue)
+                .excusedIf(rescue.excused());
+    }
+
+    /** If this group has one member, says whether an operator has chosen to go on with it alone. */
+    public GroupInfo excusedIf(boolean chosen) {
+        Rescue marked = new Rescue(rescue.number(), rescue.survivors(), chosen && members.size() == 1);
+        return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, marked);
     }
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
@@ -113,7 +125,7 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(rescue.number() + 1, survivors));
+                new Rescue(rescue.number() + 1, survivors, false));
     }
 
     public GroupInfo movingTo(List<String> nodes) {

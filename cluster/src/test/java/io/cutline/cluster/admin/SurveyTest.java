@@ -1,0 +1,45 @@
+package io.cutline.cluster.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.recovery.ReplicaCalls;
+import io.cutline.cluster.recovery.ReplicaReport;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.NodeInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** When an override may take a group's only host for lost. */
+class SurveyTest {
+    private static final GroupInfo GROUP = new GroupInfo(new UUID(0, 1), 0, 1, List.of("n0"), List.of("n0"));
+
+    private static List<String> undecided(boolean up, Map<String, ReplicaCalls.NodeReport> reports) {
+        NodeInfo node = new NodeInfo("n0", "", "", "", "", up, false);
+        return new Survey(new ClusterState(1, Map.of("n0", node), Map.of()), true, reports).undecided(GROUP);
+    }
+
+    private static Map<String, ReplicaCalls.NodeReport> closed(boolean intact, String trouble) {
+        ReplicaReport report = new ReplicaReport(intact, Optional.empty(), false, trouble);
+        return Map.of("n0", new ReplicaCalls.NodeReport(1, Map.of(GROUP.id(), report)));
+    }
+
+    @Test
+    void aSilentNodeIsLostOnlyIfItIsListedAsDown() {
+        assertThat(undecided(true, Map.of())).containsExactly("n0");
+        assertThat(undecided(false, Map.of())).isEmpty();
+    }
+
+    @Test
+    void aNodeThatAnswersIsLostOnlyOnceItHasFoundItsFilesWanting() {
+        assertThat(undecided(false, Map.of("n0", new ReplicaCalls.NodeReport(0, Map.of()))))
+                .containsExactly("n0");
+        assertThat(undecided(true, closed(true, ""))).containsExactly("n0");
+        assertThat(undecided(true, closed(true, "No space left on device"))).containsExactly("n0");
+        assertThat(undecided(true, closed(false, ""))).containsExactly("n0");
+        assertThat(undecided(true, closed(false, "its files are missing"))).isEmpty();
+    }
+}
