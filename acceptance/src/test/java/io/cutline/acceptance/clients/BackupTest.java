@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -75,6 +76,41 @@ class BackupTest {
             assertThat(refused.exitCode()).isNotZero();
             assertThat(dir).isEmptyDirectory();
         }
+    }
+
+    @Test
+    void rowsComeOnlyFromTheClusterThatHttpNames() throws IOException {
+        rest.put("/twin", "{}").require();
+        fresh.rest(0).put("/twin", "{}").require();
+        fresh.rest(0).put("/twin/_doc/1", "{}").require();
+        String launcher = Program.HOME.resolve("bin/cutline").toString();
+        String http = "--http=" + fresh.node(0).http();
+        String folder = dir.resolve("backup").toString();
+
+        Program mixed = Program.run(
+                Map.of(), launcher, "backup", http, "--sql=" + cluster.node(0).sql(), folder, "twin");
+
+        assertThat(mixed.output()).contains("do not lead to the same index");
+        assertThat(dir).isEmptyDirectory();
+        assertThat(Program.run(Map.of(), launcher, "backup", http, folder, "twin")
+                        .require())
+                .contains("twin: 1 documents");
+    }
+
+    @Test
+    void aLongNameAndKeysThatCollideCross() throws IOException {
+        String name = "n".repeat(255);
+        String colliding = IntStream.range(1 << 10, 2 << 10)
+                .mapToObj(
+                        bits -> Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "B@"))
+                .collect(Collectors.joining("\": 1, \"", "{\"", "\": 1}"));
+        rest.put("/" + name, "{\"mappings\": {\"properties\": {\"k\": {\"type\": \"long\"}}}}")
+                .require();
+        rest.put("/" + name + "/_doc/1", colliding).require();
+
+        run(cluster, "backup", name).require();
+
+        assertThat(run(fresh, "restore").require()).contains("1 documents, equal to the backup");
     }
 
     @Test

@@ -66,6 +66,24 @@ class LauncherTest {
     }
 
     @Test
+    void commandsOnACopyOfTheFolderLeaveTheOriginalAlone(@TempDir Path copy) throws IOException {
+        Files.copy(cluster.dir().resolve("cluster.json"), copy.resolve("cluster.json"));
+        String ofCopy = "--dir=" + copy;
+        try {
+            assertThat(cutline("cluster", "status", ofCopy).exitCode()).isEqualTo(1);
+            cutline("cluster", "stop", ofCopy).require();
+            assertThat(cutline("cluster", "add-node", ofCopy).output()).contains("is a copy of");
+            cutline("cluster", "status", dir).require();
+
+            cutline("cluster", "stop", dir).require();
+            cutline("cluster", "start-node", ofCopy, "n0").require();
+            assertThat(copy.resolve("n0/node")).exists();
+        } finally {
+            cutline("cluster", "stop", ofCopy).require();
+        }
+    }
+
+    @Test
     void aMistakenSettingStopsTheNodeAndAGoodOneIsShown() throws IOException {
         cutline("cluster", "stop", dir).require();
         assertThat(startWith("-Dcutline.querry_memory=1mb").output()).contains("no setting cutline.querry_memory");

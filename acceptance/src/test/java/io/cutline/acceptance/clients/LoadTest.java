@@ -99,6 +99,59 @@ class LoadTest {
         assertThat(rows("SELECT count(*), count(DISTINCT n) FROM numbers")).hasToString("[[12000,6000]]");
     }
 
+    @Test
+    void noNumberIsChangedOnItsWay() throws IOException {
+        cluster.rest(0).put("/digits", """
+                {"mappings": {"properties": {"n": {"type": "long"}, "d": {"type": "double"}}}}""").require();
+        Path file = Files.writeString(dir.resolve("digits.csv"), """
+                n,d
+                1234567890123456789.00,12345678901234567.89
+                12345678901234567.5,1
+                9007199254740993.0,-0.0
+                """);
+
+        Program run = load("digits", file, cluster.node(0).http());
+
+        assertThat(run.output()).contains("line 3: ", "2 rows loaded, 0 there already, 1 rejected");
+        assertThat(rows("SELECT n, _source FROM digits ORDER BY n"))
+                .isEqualTo(Json.parse(Json.write(List.of(
+                        List.of(9007199254740993L, "{\"n\":9007199254740993.0,\"d\":-0.0}"),
+                        List.of(1234567890123456789L, "{\"n\":1234567890123456789.00,\"d\":12345678901234567.89}")))));
+    }
+
+    @Test
+    void theNullRowsOfOneColumnAreRows() throws IOException {
+        load(
+                        "lone",
+                        Files.writeString(dir.resolve("lone.csv"), "n\n1\n\n3\n\n"),
+                        cluster.node(0).http())
+                .require();
+        assertThat(rows("SELECT count(*), count(n) FROM lone")).hasToString("[[4,2]]");
+    }
+
+    @Test
+    void rowsOfOneIdThatDifferInTheirLastDigitAreNotTheSame() throws IOException {
+        Path file = Files.write(
+                dir.resolve("near.ndjson"),
+                List.of("{\"k\": 1, \"n\": 9007199254740993.0}", "{\"k\": 1, \"n\": 9007199254740992.0}"));
+        assertThat(load("near", file, cluster.node(0).http(), "--id", "k").output())
+                .contains("1 rows loaded, 0 there already, 1 rejected");
+    }
+
+    @Test
+    void theFirstNodeMayBeDownButNoneMayBeOfAnotherCluster() throws IOException {
+        Path file = Files.writeString(dir.resolve("one.csv"), "n\n1\n");
+        try (LocalCluster other = LocalCluster.ofNodes(1).heap("512m").start()) {
+            String both = other.node(0).http() + "," + cluster.node(0).http();
+            Program refused = load("split", file, both);
+            assertThat(refused.output()).contains("different clusters");
+            assertThat(refused.exitCode()).isNotZero();
+
+            other.kill(0);
+            assertThat(load("split", file, both).require()).contains("Created split", "1 rows loaded");
+        }
+    }
+
     /** Applies the first bulk and hangs up, applies the second and says 503, and refuses the third. */
     private HttpServer unreliableProxy() throws IOException {
         HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -74,6 +74,9 @@ public final class DataFolder implements AutoCloseable {
     private void claim() throws IOException {
         // First, so that a folder of another format is refused as it was found.
         Optional<Identity> identity = identity();
+        if (identity.isEmpty()) {
+            requireNothingInTheWay();
+        }
         for (String name : List.of("groups", "damaged", "trash")) {
             Files.createDirectories(root.resolve(name));
         }
@@ -88,6 +91,17 @@ public final class DataFolder implements AutoCloseable {
         }
         for (Path left : children(root.resolve("trash"))) {
             IOUtils.rm(left);
+        }
+    }
+
+    /** A node deletes and replaces what it finds under these names, and here no node has put it there. */
+    private void requireNothingInTheWay() throws IOException {
+        for (String name : List.of("spill", "queries", "trash")) {
+            Path path = root.resolve(name);
+            if (Files.isDirectory(path) ? !children(path).isEmpty() : Files.exists(path)) {
+                throw refusal("is no node's, and has a " + name
+                        + " of its own, which a node would delete. Choose an empty folder");
+            }
         }
     }
 

@@ -15,6 +15,8 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
     private static final Roster ROSTER =
@@ -38,6 +40,16 @@ class DataFolderTest {
         }
         assertRefused("b", "belongs to node a, not to b");
         DataFolder.open(root, "a").close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"trash/letter.txt", "spill/report.txt", "queries"})
+    void somebodyElsesFilesAreNotTakenForANodes(String name, @TempDir Path home) throws IOException {
+        Path theirs = home.resolve(name);
+        Files.createDirectories(theirs.getParent());
+        Files.writeString(theirs, "not the node's");
+        assertThatThrownBy(() -> DataFolder.open(home, "a").close()).hasMessageContaining("Choose an empty folder");
+        assertThat(theirs).exists();
     }
 
     @Test

@@ -56,7 +56,7 @@ final class ClusterCommand {
             requireSameShape(old, count, basePort);
             String rebuild = rebuildAfter == null ? old.rebuildAfter() : TimeValue.format(rebuildAfter);
             Layout next = new Layout(
-                    relocated(old, folder.path()),
+                    old.nodes(),
                     old.seeds(),
                     old.basePort(),
                     heap == null ? old.heap() : heap,
@@ -180,14 +180,6 @@ final class ClusterCommand {
             }
         }
         return false;
-    }
-
-    /** The file holds absolute paths, and the folder may have been moved or copied since. */
-    private static List<Member> relocated(Layout layout, Path dir) {
-        return IntStream.range(0, layout.nodes().size())
-                .mapToObj(number -> Layout.member(dir, layout.basePort(), number)
-                        .withPid(layout.nodes().get(number).pid()))
-                .toList();
     }
 
     private static void requireSameShape(Layout layout, Integer count, Integer basePort) {

@@ -11,6 +11,8 @@ import picocli.CommandLine.Option;
 
 /** The folder of a local cluster: {@code cluster.json}, and a data folder and a log for each node. */
 final class ClusterFolder {
+    private static final String FILE = "cluster.json";
+
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The cluster's folder.")
     Path dir;
 
@@ -27,11 +29,39 @@ final class ClusterFolder {
         return Files.exists(file());
     }
 
+    /** The file holds absolute paths and pids, which in a copy of the folder are the original's. */
     Layout read() throws IOException {
+        Layout written = written();
+        boolean own = Files.exists(written.home()) ? !isCopyOf(written) : runs(written);
+        return own ? written : written.movedTo(path());
+    }
+
+    private boolean isCopyOf(Layout written) throws IOException {
+        return Files.exists(written.home()) && !Files.isSameFile(written.home(), path());
+    }
+
+    private static boolean runs(Layout layout) {
+        return layout.nodes().stream().anyMatch(node -> Processes.find(node).isPresent());
+    }
+
+    /** A copy's node has the ports and the seeds of the original's, and would join that cluster. */
+    private void requireOriginalStopped() throws IOException {
+        Path original = written().home().resolve(FILE);
+        if (isCopyOf(written()) && Files.exists(original) && runs(parse(original))) {
+            throw new IOException(path() + " is a copy of " + original.getParent()
+                    + ", whose nodes run on the same ports; stop those first");
+        }
+    }
+
+    private static Layout parse(Path file) throws IOException {
+        return Json.MAPPER.readValue(file.toFile(), Layout.class);
+    }
+
+    private Layout written() throws IOException {
         if (!holdsCluster()) {
             throw new IOException("there is no cluster in " + path() + "; `cutline cluster start` makes one");
         }
-        return Json.MAPPER.readValue(file().toFile(), Layout.class);
+        return parse(file());
     }
 
     /** Commands take turns, so that none loses another's pid. Readers see the old file or the new. */
@@ -40,6 +70,9 @@ final class ClusterFolder {
         try (FileChannel lock = FileChannel.open(
                         path().resolve("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
+            if (holdsCluster()) {
+                requireOriginalStopped();
+            }
             Layout layout = change.apply();
             Path next = path().resolve("cluster.json.next");
             Files.writeString(
@@ -54,6 +87,6 @@ final class ClusterFolder {
     }
 
     private Path file() {
-        return path().resolve("cluster.json");
+        return path().resolve(FILE);
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * The contents of {@code cluster.json}.
@@ -81,6 +82,19 @@ record Layout(
         nodes.forEach(node -> byName.put(node.name(), node));
         byName.put(member.name(), member);
         return new Layout(List.copyOf(byName.values()), seeds, basePort, heap, rebuildAfter, security, unfounded);
+    }
+
+    /** The folder that the nodes' files were in when this was written. */
+    Path home() {
+        return Path.of(nodes.getFirst().data()).getParent();
+    }
+
+    /** The same nodes with their files in another folder, and no processes. */
+    Layout movedTo(Path dir) {
+        List<Member> moved = IntStream.range(0, nodes.size())
+                .mapToObj(number -> member(dir, basePort, number))
+                .toList();
+        return new Layout(moved, seeds, basePort, heap, rebuildAfter, security, unfounded);
     }
 
     Layout founded() {

@@ -1,19 +1,37 @@
 package io.cutline.tools.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** The one JSON mapper, without checked exceptions. */
 public final class Json {
-    public static final ObjectMapper MAPPER = new ObjectMapper();
+    /** A document's keys may collide, and an index takes it all the same. */
+    public static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build());
+
+    private static final ObjectReader EXACT = MAPPER.reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
     private Json() {}
 
+    /** Numbers with a fraction or an exponent become doubles. */
     public static JsonNode parse(String text) {
+        return parse(MAPPER.reader(), text);
+    }
+
+    /** No number loses a digit. */
+    public static JsonNode parseExactly(String text) {
+        return parse(EXACT, text);
+    }
+
+    private static JsonNode parse(ObjectReader reader, String text) {
         try {
-            return MAPPER.readTree(text);
+            return reader.readTree(text);
         } catch (IOException e) {
             throw new UncheckedIOException("not JSON: " + text, e);
         }

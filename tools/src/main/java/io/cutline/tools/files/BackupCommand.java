@@ -38,6 +38,7 @@ public final class BackupCommand implements Callable<Integer> {
                 CutReader reader = new CutReader(options.node())) {
             for (String name : names) {
                 described.put(name, describe(name));
+                reader.requireSameOverHttp(name);
                 columns.put(
                         name,
                         reader.columns(name).stream()

@@ -9,6 +9,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.Set;
 import java.util.zip.GZIPInputStream;
@@ -21,8 +22,15 @@ record BackupFolder(Path dir) {
     static final String MANIFEST = "manifest.json";
     static final String CHECKSUMS = "SHA256SUMS";
 
+    private static final int LONGEST_FILE_NAME = 255;
+
+    /** A name that is too long gives way to its hash, after an underscore, with which no index's name begins. */
     static String fileName(String index, int width) {
-        return index + "." + width + ".ndjson.gz";
+        String ending = "." + width + ".ndjson.gz";
+        byte[] name = index.getBytes(StandardCharsets.UTF_8);
+        return name.length + ending.length() <= LONGEST_FILE_NAME
+                ? index + ending
+                : "_" + HexFormat.of().formatHex(Sha256.start().digest(name)) + ending;
     }
 
     String checksumLine(String name) throws IOException {

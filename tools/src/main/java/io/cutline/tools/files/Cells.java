@@ -3,7 +3,9 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.cutline.tools.client.Json;
 import java.util.regex.Pattern;
 
@@ -16,10 +18,13 @@ final class Cells {
 
     private Cells() {}
 
-    /** A cell that is not of the type stays a string, for the index to refuse with its own reason. */
+    /** A cell that is not of the type stays a string, for the index to refuse with its own reason. A number keeps its spelling. */
     static JsonNode toJson(String cell, String type) {
         if (type.equals("keyword") || type.equals("text")) {
             return TextNode.valueOf(cell);
+        }
+        if (NUMBER.matcher(cell).matches()) {
+            return new POJONode(new RawValue(cell));
         }
         return cell.isEmpty() ? NullNode.getInstance() : guess(cell);
     }

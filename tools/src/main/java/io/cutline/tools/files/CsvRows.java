@@ -14,7 +14,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.apache.commons.csv.QuoteMode;
 
-/** CSV with a header. An empty cell is missing unless it is quoted, and blank lines are skipped. */
+/** CSV with a header. An empty cell is missing unless it is quoted. A blank line is such a cell if there is one column, and is otherwise skipped. */
 final class CsvRows implements Rows {
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
@@ -52,7 +52,7 @@ final class CsvRows implements Rows {
     public Optional<Row> next() {
         for (long line = nextLine(); records.hasNext(); line = nextLine()) {
             CSVRecord cells = records.next();
-            if (cells.size() > 1 || cells.get(0) != null) {
+            if (names.size() == 1 || cells.size() > 1 || cells.get(0) != null) {
                 return Optional.of(parse(line, cells));
             }
         }
@@ -75,7 +75,8 @@ final class CsvRows implements Rows {
                     source.set(names.get(i), Cells.toJson(TextFile.decode(cells.get(i)), type));
                 }
             }
-            return new Row.Document(line, ids.of(line, source), source.toString());
+            String text = source.toString();
+            return new Row.Document(line, ids.of(line, () -> Json.parse(text)), text);
         } catch (IllegalArgumentException e) {
             return new Row.Rejected(line, e.getMessage());
         }

@@ -7,6 +7,7 @@ import io.cutline.tools.client.Node;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -29,6 +30,10 @@ final class CutReader implements AutoCloseable {
 
     private static final String ESCAPED = "\b\f\n\r\t\013\\";
 
+    /** An oid comes from the index's uuid, so it tells the index from another cluster's of the same name. */
+    private static final String OID = "SELECT oid::bigint FROM pg_catalog.pg_class WHERE relkind = 'r' AND relname = ";
+
+    private final Node node;
     private final Connection connection;
 
     /**
@@ -43,13 +48,28 @@ final class CutReader implements AutoCloseable {
     }
 
     CutReader(Node node) throws SQLException {
+        this.node = node;
         connection = node.connect();
         try (Statement statement = connection.createStatement()) {
             statement.execute("SET statement_timeout = 0; SET cutline.freshness = latest; SET cutline.cache = off");
-
         } catch (SQLException e) {
             connection.close();
             throw e;
+        }
+    }
+
+    /** Throws unless the node's two addresses lead to the same index. */
+    void requireSameOverHttp(String index) throws SQLException {
+        JsonNode overHttp = node.rest().sql(OID + "$1", index).require().at("/rows/0/0");
+        try (PreparedStatement statement = connection.prepareStatement(OID + "?")) {
+            statement.setString(1, index);
+            try (ResultSet overSql = statement.executeQuery()) {
+                if (!overSql.next() || overSql.getLong(1) != overHttp.asLong()) {
+                    throw new IllegalStateException(
+                            "--http %s and --sql %s do not lead to the same index %s. Are they of one cluster?"
+                                    .formatted(node.http(), node.sql(), index));
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.tools.files;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.tools.client.BulkClient;
 import io.cutline.tools.client.BulkClient.Outcome;
 import io.cutline.tools.client.Json;
@@ -147,16 +148,18 @@ final class Importer {
     }
 
     private boolean settleConflict(Row.Document row, int node, boolean sentBefore) {
-        try {
-            if (idsMayClash && !new RemoteIndex(router.node(node).rest(), index).holds(row)) {
-                reject(row.line(), "another document has the id " + row.id());
-            } else {
-                (sentBefore ? saved : present).incrementAndGet();
+        if (idsMayClash) {
+            Optional<JsonNode> found = new RemoteIndex(router.node(node).rest(), index).source(row.id());
+            if (found.isEmpty()) {
+                return false;
             }
-            return true;
-        } catch (UncheckedIOException unanswered) {
-            return false;
+            if (!found.get().equals(Json.parseExactly(row.source()))) {
+                reject(row.line(), "another document has the id " + row.id());
+                return true;
+            }
         }
+        (sentBefore ? saved : present).incrementAndGet();
+        return true;
     }
 
     private void reject(long line, String reason) {

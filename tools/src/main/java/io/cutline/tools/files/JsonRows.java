@@ -35,7 +35,7 @@ final class JsonRows implements Rows {
             String source = TextFile.decode(text);
             JsonNode json = Json.MAPPER.readTree(source);
             return json.isObject()
-                    ? new Row.Document(line, ids.of(line, json), source)
+                    ? new Row.Document(line, ids.of(line, () -> json), source)
                     : new Row.Rejected(line, "not a JSON object");
         } catch (JsonProcessingException e) {
             return new Row.Rejected(line, "not JSON: " + e.getOriginalMessage());

@@ -3,16 +3,24 @@ package io.cutline.tools.files;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Node;
+import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.Router;
 import io.cutline.tools.util.ProgressBar;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,6 +35,8 @@ import picocli.CommandLine.Parameters;
 public final class LoadCommand implements Callable<Integer> {
     private static final int SAMPLE_LINES = 10_000;
     private static final int HASH_DIGITS = 16;
+    private static final Duration GREETING = Duration.ofSeconds(10);
+    private static final String NO_CLUSTER_YET = "_na_";
 
     @Parameters(index = "0", paramLabel = "INDEX", description = "The index to add to.")
     String name;
@@ -58,19 +68,57 @@ public final class LoadCommand implements Callable<Integer> {
             System.out.println(definition().toPrettyString());
             return 0;
         }
-        List<Node> nodes = http.stream()
-                .map(address -> new Node(address, 0, null, address, null))
-                .toList();
-        var index = new RemoteIndex(nodes.getFirst().rest(), name);
-        if (index.describe().isEmpty()) {
-            ObjectNode definition = definition();
-            index.create(definition);
-            System.out.println("Created " + name + " as " + definition);
-        }
-        Importer.Tally tally = load(nodes, index.describe().orElseThrow().types());
+        List<Node> nodes = nodesOfOneCluster();
+        Optional<RemoteIndex.Description> existing = throughAny(nodes, RemoteIndex::describe);
+        Importer.Tally tally = load(nodes, (existing.isPresent() ? existing.get() : create(nodes)).types());
         System.out.printf(
                 "%,d rows loaded, %,d there already, %,d rejected%n", tally.saved(), tally.present(), tally.rejected());
         return tally.rejected() == 0 ? 0 : 1;
+    }
+
+    /** Those that answer come first. */
+    private List<Node> nodesOfOneCluster() {
+        List<Node> answering = new ArrayList<>();
+        List<Node> silent = new ArrayList<>();
+        Set<String> clusters = new TreeSet<>();
+        for (String address : http) {
+            Node node = new Node(address, 0, null, address, null);
+            RestClient.Response greeting = node.rest().withTimeout(GREETING).attempt("GET", "/", "");
+            (greeting.ok() ? answering : silent).add(node);
+            if (greeting.ok()) {
+                clusters.add(greeting.json().path("cluster_uuid").asText());
+            }
+        }
+        clusters.remove(NO_CLUSTER_YET);
+        if (clusters.size() > 1) {
+            throw new IllegalStateException("--http names nodes of different clusters, so nothing was loaded");
+        }
+        answering.addAll(silent);
+        return answering;
+    }
+
+    /** Takes a step through one node after another, until one can. The step must be safe to repeat. */
+    private <T> T throughAny(List<Node> nodes, Function<RemoteIndex, T> step) {
+        List<RuntimeException> failures = new ArrayList<>();
+        for (Node node : nodes) {
+            try {
+                return step.apply(new RemoteIndex(node.rest(), name));
+            } catch (UncheckedIOException | IllegalStateException e) {
+                failures.add(e);
+            }
+        }
+        throw failures.getFirst();
+    }
+
+    private RemoteIndex.Description create(List<Node> nodes) throws IOException {
+        ObjectNode definition = definition();
+        return throughAny(nodes, index -> {
+            if (index.describe().isEmpty()) {
+                index.create(definition);
+                System.out.println("Created " + name + " as " + definition);
+            }
+            return index.describe().orElseThrow();
+        });
     }
 
     private Importer.Tally load(List<Node> nodes, Map<String, String> types) throws IOException {
@@ -87,7 +135,12 @@ public final class LoadCommand implements Callable<Integer> {
                             bad -> System.err.println("line " + bad.line() + ": " + bad.reason()))
                     .run(rows, bar::show);
             bar.show(lines);
-            new RemoteIndex(router.node(router.choose(0)).rest(), name).refresh();
+            List<Node> upFirst = IntStream.range(0, nodes.size())
+                    .map(router::choose)
+                    .distinct()
+                    .mapToObj(router::node)
+                    .toList();
+            throughAny(upFirst, RemoteIndex::refresh);
             return tally;
         }
     }

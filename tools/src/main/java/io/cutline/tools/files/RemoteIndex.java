@@ -59,15 +59,16 @@ record RemoteIndex(RestClient rest, String name) {
         rest.put(path() + "/_mapping", mapping(types).toString()).require();
     }
 
-    /** Whether the document with that id has that source. */
-    boolean holds(Row.Document row) {
-        JsonNode found = rest.get(path() + "/_doc/" + escape(row.id())).require();
-        return found.path("_source").equals(Json.parse(row.source()));
+    /** The source of the document with that id, with every digit. Empty if the node does not give one just now. */
+    Optional<JsonNode> source(String id) {
+        return Optional.of(rest.attempt("GET", path() + "/_doc/" + escape(id), ""))
+                .filter(RestClient.Response::ok)
+                .map(found -> Json.parseExactly(found.body()).path("_source"));
     }
 
     /** Waits until SQL sees what has been written. */
-    void refresh() {
-        rest.post(path() + "/_refresh", "").require();
+    JsonNode refresh() {
+        return rest.post(path() + "/_refresh", "").require();
     }
 
     private String path() {

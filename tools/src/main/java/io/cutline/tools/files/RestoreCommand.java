@@ -68,6 +68,7 @@ public final class RestoreCommand implements Callable<Integer> {
             throws IOException, SQLException {
         remote(index).create(RemoteIndex.definition(index.settings(), Map.of()));
         System.out.println("Restoring " + index.name() + ". If this stops, delete the index before you try again.");
+        reader.requireSameOverHttp(index.name());
         Sent sent = new Sent();
         fill(index, folder, router, sent);
         // Columns follow from sources and the mapping, so none is read, and every width is 0.
