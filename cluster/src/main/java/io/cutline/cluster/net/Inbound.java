@@ -28,6 +28,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private final Map<Long, CompletableFuture<?>> running = new ConcurrentHashMap<>();
     private volatile String peer;
     private ChannelWriter channelWriter;
+    private Strangers.Visit visit;
 
     Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
         this.self = self;
@@ -35,7 +36,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
         this.threads = threads;
     }
 
-    void attachTo(Channel channel) {
+    void attachTo(Channel channel, Strangers.Visit untilHello) {
+        visit = untilHello;
         channelWriter = new ChannelWriter(channel);
         channel.pipeline().addLast(SPLITTER, Frame.splitter(MAX_HELLO_BYTES)).addLast(this);
     }
@@ -64,6 +66,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
             refuse(channel, "node " + self + " is at its address");
         } else {
             peer = hello.from();
+            visit.end();
             // The caller sends nothing until it is welcomed, so the channel can change threads in between.
             channel.deregister()
                     .addListener(_ -> threads.get(hello.lane())

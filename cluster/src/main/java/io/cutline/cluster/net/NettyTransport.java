@@ -14,12 +14,14 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +33,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The transport of a real node. It listens from the moment that it is made. */
 public final class NettyTransport implements Transport, AutoCloseable {
@@ -44,6 +47,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
     private final Map<Route, Outbound> connections = new ConcurrentHashMap<>();
     private final AtomicLong lastCallId = new AtomicLong();
+    private final Strangers strangers = new Strangers();
+
+    /** Accepts connections, and has them until they have said hello. So no stranger's work delays a peer's messages. */
+    private final EventLoopGroup door =
+            new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("net-door", true), NioIoHandler.newFactory());
+
     private final Channel listener;
 
     /** In clear, and for any caller. */
@@ -64,16 +73,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
                             count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory()));
         }
         ChannelFuture bound = new ServerBootstrap()
-                .group(threads.get(Rpc.Lane.CONTROL))
+                .group(door)
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(new ChannelInitializer<>() {
+                .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
-                    protected void initChannel(Channel channel) {
+                    protected void initChannel(SocketChannel channel) {
                         tls.ifPresent(peers -> peers.answerOn(channel));
-                        new Inbound(self, services, threads).attachTo(channel);
+                        new Inbound(self, services, threads).attachTo(channel, strangers.add(channel));
                     }
                 })
                 .bind(bind)
@@ -195,7 +204,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     @Override
     public void close() {
-        threads.values().forEach(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
-        threads.values().forEach(group -> group.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS));
+        List<EventLoopGroup> all =
+                Stream.concat(Stream.of(door), threads.values().stream()).toList();
+        all.forEach(group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS));
+        all.forEach(group -> group.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS));
     }
 }

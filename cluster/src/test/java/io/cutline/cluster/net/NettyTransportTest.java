@@ -14,10 +14,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,32 @@ class NettyTransportTest {
                 new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
         transport.serve(ECHO, (from, text) -> CompletableFuture.completedFuture(from + ":" + text));
         return transport;
+    }
+
+    @Test
+    void connectionsThatNeverSayHelloPushOutOnlyEachOther() throws IOException {
+        CompletableFuture<String> late = new CompletableFuture<>();
+        CompletableFuture<Void> asked = new CompletableFuture<>();
+        Rpc<String, String> slow = Rpc.of("slow", Rpc.Lane.CONTROL, String.class, String.class);
+        b.serve(slow, (_, _) -> {
+            asked.complete(null);
+            return late;
+        });
+        CompletableFuture<String> waiting = a.call("b", slow, "", PATIENT);
+        asked.join();
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            while (strangers.size() < Strangers.MOST + 1) {
+                strangers.add(new Socket(InetAddress.getLoopbackAddress(), b.port()));
+            }
+            strangers.getFirst().setSoTimeout(30_000);
+            assertThat(strangers.getFirst().getInputStream().read()).isEqualTo(-1);
+            assertThat(a.call("b", ECHO, "new", PATIENT).join()).isEqualTo("a:new");
+            late.complete("old");
+            assertThat(waiting.join()).isEqualTo("old");
+        } finally {
+            IOUtils.close(strangers);
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.cutline.server.http;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
+import io.cutline.server.net.Client;
 import io.cutline.server.security.Security;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandler;
@@ -15,7 +16,7 @@ import java.util.Optional;
 /** Decides from a request's headers who sent it. */
 public sealed interface Authenticator {
     /** Throws if the request may not go further. */
-    Caller admit(HttpHeaders headers);
+    Caller admit(HttpHeaders headers, Client client);
 
     /** What goes between the socket and HTTP, for one connection. */
     default Optional<ChannelHandler> encryption() {
@@ -25,7 +26,7 @@ public sealed interface Authenticator {
     /** Anyone who can reach the port. */
     record Open() implements Authenticator {
         @Override
-        public Caller admit(HttpHeaders headers) {
+        public Caller admit(HttpHeaders headers, Client client) {
             return Caller.UNRESTRICTED;
         }
     }
@@ -36,7 +37,7 @@ public sealed interface Authenticator {
      */
     record Loopback(String advertisedHost) implements Authenticator {
         @Override
-        public Caller admit(HttpHeaders headers) {
+        public Caller admit(HttpHeaders headers, Client client) {
             String host = headers.get(HttpHeaderNames.HOST, "localhost").replaceFirst(":\\d*$", "");
             if (!host.equalsIgnoreCase("localhost")
                     && !host.equalsIgnoreCase(advertisedHost)
@@ -56,13 +57,13 @@ public sealed interface Authenticator {
         private static final String SCHEME = "Basic ";
 
         @Override
-        public Caller admit(HttpHeaders headers) {
+        public Caller admit(HttpHeaders headers, Client client) {
             String[] login =
                     decode(headers.get(HttpHeaderNames.AUTHORIZATION, "")).split(":", 2);
             if (login.length != 2) {
                 throw ErrorCode.UNAUTHENTICATED.error("send a user and a password, by Basic authentication");
             }
-            return security.users().logIn(login[0], login[1]);
+            return security.users().logIn(login[0], login[1], client::requirePresent);
         }
 
         @Override

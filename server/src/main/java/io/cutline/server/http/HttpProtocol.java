@@ -10,6 +10,7 @@ import io.cutline.server.net.Protocol;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -18,7 +19,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,23 +41,27 @@ public final class HttpProtocol implements Protocol {
 
     @Override
     public List<ChannelHandler> codecs() {
-        ChannelHandler http = new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(64 << 10));
+        ChannelHandler http = new HttpServerCodec(new HttpDecoderConfig()
+                .setMaxChunkSize(64 << 10)
+                .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
+                .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory())));
         return Stream.concat(authenticator.encryption().stream(), Stream.of(http))
                 .toList();
     }
 
     @Override
+    public boolean asksForLogin() {
+        return authenticator instanceof Authenticator.Locked;
+    }
+
+    @Override
     public void serve(Client client) {
-        Future<?> loginDeadline = client.awaitLogin();
-        if (!client.isEncrypted()) {
-            loginDeadline.cancel(false);
-        }
         boolean open = true;
         while (open) {
             HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
             Budget.Share memory = budget.newShare();
             try (Body body = new Body(client, head, memory)) {
-                open = exchange(client, head, body, memory, loginDeadline) && body.isSkippable();
+                open = exchange(client, head, body, memory) && body.isSkippable();
             } finally {
                 ReferenceCountUtil.release(head);
             }
@@ -65,7 +69,7 @@ public final class HttpProtocol implements Protocol {
     }
 
     /** Answers one request, and says whether the connection can take another. */
-    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory, Future<?> loginDeadline) {
+    private boolean exchange(Client client, HttpRequest head, Body body, Budget.Share memory) {
         Timer.Sample sample = Timer.start(meters);
         Response response = new Response(client, head, memory);
         String routeName = "none";
@@ -74,8 +78,8 @@ public final class HttpProtocol implements Protocol {
             Target target = target(head);
             pretty = !target.query().getOrDefault("pretty", "false").equals("false");
             SameOrigin.require(head);
-            Caller caller = authenticator.admit(head.headers());
-            loginDeadline.cancel(false);
+            Caller caller = authenticator.admit(head.headers(), client);
+            client.loggedIn();
             Router.Route route = router.find(head.method().name(), target.segments());
             routeName = route.method() + " " + route.pattern();
 

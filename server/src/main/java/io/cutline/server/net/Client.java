@@ -1,8 +1,8 @@
 package io.cutline.server.net;
 
 import io.cutline.cluster.net.ChannelWriter;
+import io.cutline.cluster.net.Strangers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufHolder;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,11 +10,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,15 +25,15 @@ public final class Client {
     private static final Logger LOG = LoggerFactory.getLogger(Client.class);
     private static final Object END = new Object();
     private static final Object LEAVE = new Object();
-    private static final int INBOX_BYTES = 256 << 10;
-    private static final int MESSAGE_OVERHEAD_BYTES = 512;
-    private static final int LOGIN_SECONDS = 60;
     private static final Duration MAX_WRITE_STALL = Duration.ofMinutes(10);
 
     private final SocketChannel channel;
     private final ChannelWriter channelWriter;
     private final BlockingQueue<Object> inbox = new LinkedBlockingQueue<>();
-    private final AtomicLong inboxBytes = new AtomicLong();
+    private final Door door;
+    private Optional<Strangers.Visit> visit;
+    private volatile Inboxes inboxes;
+    private volatile boolean discarded;
     private volatile Runnable cancelWork = () -> {};
     private ChannelFuture lastWrite;
     private boolean leaving;
@@ -43,8 +42,12 @@ public final class Client {
     /** Whether the connection's thread has ended. Used on the event loop only. */
     private boolean finished;
 
-    Client(SocketChannel channel) {
+    /** @param visit present if the client has yet to log in */
+    Client(SocketChannel channel, Door door, Optional<Strangers.Visit> visit) {
         this.channel = channel;
+        this.door = door;
+        this.visit = visit;
+        inboxes = visit.isPresent() ? door.ofStrangers() : door.ofUsers();
         channelWriter = new ChannelWriter(channel);
         lastWrite = channel.newSucceededFuture();
         channel.pipeline().addLast(new Receiver());
@@ -58,12 +61,13 @@ public final class Client {
             leaving = true;
             return receive(patience);
         }
-        if (message == null || message == END) {
+        // Once some input has been discarded, what follows it must not pass for the rest of a request.
+        if (message == null || message == END || discarded) {
+            ReferenceCountUtil.release(message);
             throw new ClientGone();
         }
-        int weight = weight(message);
-        if (inboxBytes.getAndAdd(-weight) > INBOX_BYTES) {
-            channel.eventLoop().execute(this::throttle);
+        if (charge(-Inboxes.weight(message)) && !channel.config().isAutoRead()) {
+            channel.eventLoop().execute(this::resumeReading);
         }
         return message;
     }
@@ -81,11 +85,28 @@ public final class Client {
         return channel.pipeline().get(SslHandler.class) != null;
     }
 
-    /** Drops the connection in a while, so that strangers cannot keep the port's places, unless this is cancelled. */
-    public Future<?> awaitLogin() {
-        Future<?> deadline = channel.eventLoop().schedule(() -> channel.close(), LOGIN_SECONDS, TimeUnit.SECONDS);
-        channel.closeFuture().addListener(_ -> deadline.cancel(false));
-        return deadline;
+    /** Stops counting the client as a stranger, if it was one. Drops it if the port has no place left. */
+    public void loggedIn() {
+        if (visit.isEmpty()) {
+            return;
+        }
+        if (!door.seat(channel)) {
+            drop();
+            throw new ClientGone();
+        }
+        visit.get().end();
+        visit = Optional.empty();
+        synchronized (this) {
+            door.ofUsers().charge(this, inboxes.forget(this));
+            inboxes = door.ofUsers();
+        }
+    }
+
+    /** Throws if the connection has closed, so that no more is spent on it. */
+    public void requirePresent() {
+        if (!channel.isActive()) {
+            throw new ClientGone();
+        }
     }
 
     /** Where each request has a session of its own, the connection keeps the oldest cut that the next may read. */
@@ -144,8 +165,7 @@ public final class Client {
     /** Closing with input unread would reset the connection and could lose our last words, so it lingers. */
     private void finish() {
         finished = true;
-        inbox.forEach(ReferenceCountUtil::release);
-        inbox.clear();
+        discardInput();
         if (channel.isActive()) {
             channel.config().setAutoRead(true);
             SslHandler tls = channel.pipeline().get(SslHandler.class);
@@ -169,8 +189,10 @@ public final class Client {
         return lastWrite.awaitUninterruptibly(MAX_WRITE_STALL.toMillis()) && lastWrite.isSuccess();
     }
 
-    private void throttle() {
-        channel.config().setAutoRead(finished || inboxBytes.get() <= INBOX_BYTES);
+    private void resumeReading() {
+        if (charge(0)) {
+            channel.config().setAutoRead(true);
+        }
     }
 
     /** A single try could come just before the work that it should stop. */
@@ -181,25 +203,41 @@ public final class Client {
         }
     }
 
-    private static int weight(Object message) {
-        return MESSAGE_OVERHEAD_BYTES
-                + switch (message) {
-                    case ByteBuf bytes -> bytes.readableBytes();
-                    case ByteBufHolder holder -> holder.content().readableBytes();
-                    default -> 0;
-                };
+    /** Counts a message that comes or goes, and says whether the connection may read more. */
+    private synchronized boolean charge(long bytes) {
+        return discarded || inboxes.charge(this, bytes);
+    }
+
+    /** From any thread: frees the inbox, and keeps it empty. */
+    private synchronized void discardInput() {
+        discarded = true;
+        inboxes.forget(this);
+        for (Object message = inbox.poll(); message != null; message = inbox.poll()) {
+            ReferenceCountUtil.release(message);
+        }
+        stopReceiving();
+    }
+
+    /** Reading stops before the message can be taken, so that whoever takes it sees that it has stopped. */
+    private synchronized void enqueue(Object message) {
+        if (discarded) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
+        if (!charge(Inboxes.weight(message))) {
+            channel.config().setAutoRead(false);
+        }
+        inbox.add(message);
     }
 
     private final class Receiver extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
-            if (finished) {
-                ReferenceCountUtil.release(message);
-                return;
-            }
-            inboxBytes.addAndGet(weight(message));
-            inbox.add(message);
-            throttle();
+            enqueue(message);
+            inboxes.excess().ifPresent(fullest -> {
+                fullest.discardInput();
+                fullest.drop();
+            });
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.cutline.server.net;
 
+import io.cutline.cluster.net.Strangers;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -16,18 +17,17 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 
 /** The ports that clients connect to. Their threads are apart from the transport's, so that clients cannot delay Raft. */
 public final class Ports implements AutoCloseable {
-    private static final int MAX_CLIENTS_PER_PORT = 8192;
     private static final int STARTERS = 4;
 
     private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
@@ -44,10 +44,19 @@ public final class Ports implements AutoCloseable {
 
     private final List<Channel> listeners = new CopyOnWriteArrayList<>();
     private final Map<Client, CompletableFuture<Void>> clients = new ConcurrentHashMap<>();
+    private final Door.Maker doors;
+
+    public Ports() {
+        this(new Door.Maker());
+    }
+
+    Ports(Door.Maker doors) {
+        this.doors = doors;
+    }
 
     /** Serves a protocol until {@link #close}, and returns the port, which is chosen here if the address has 0. */
     public int listen(InetSocketAddress address, Protocol protocol, ThreadFactory threads) throws IOException {
-        Semaphore places = new Semaphore(MAX_CLIENTS_PER_PORT);
+        Door door = doors.newDoor();
         ChannelFuture bound = new ServerBootstrap()
                 .group(loops)
                 .channel(NioServerSocketChannel.class)
@@ -56,13 +65,15 @@ public final class Ports implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        if (!places.tryAcquire()) {
+                        if (!protocol.asksForLogin() && !door.seat(channel)) {
                             channel.close();
                             return;
                         }
-                        channel.closeFuture().addListener(_ -> places.release());
+                        Optional<Strangers.Visit> visit = protocol.asksForLogin()
+                                ? Optional.of(door.strangers().add(channel))
+                                : Optional.empty();
                         protocol.codecs().forEach(channel.pipeline()::addLast);
-                        Client client = new Client(channel);
+                        Client client = new Client(channel, door, visit);
                         CompletableFuture<Void> left = new CompletableFuture<>();
                         clients.put(client, left);
                         Thread thread = threads.newThread(() -> {

@@ -10,6 +10,11 @@ public interface Protocol {
         return List.of();
     }
 
+    /** If so, a connection is one of the port's few strangers until {@link Client#loggedIn}. */
+    default boolean asksForLogin() {
+        return false;
+    }
+
     /** Talks to one client, on that client's own thread. The connection is closed when this returns. */
     void serve(Client client);
 }

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Reads what a new connection asks for: a session, or the cancelling of another connection's query. */
@@ -50,8 +49,12 @@ public final class PgProtocol implements Protocol {
     }
 
     @Override
+    public boolean asksForLogin() {
+        return security.isPresent();
+    }
+
+    @Override
     public void serve(Client client) {
-        Future<?> loginDeadline = client.awaitLogin();
         Output out = new Output(client);
         try (Input in = new Input(client, budget.newShare())) {
             Message greeting = in.message(MAX_GREETING_BYTES);
@@ -67,7 +70,7 @@ public final class PgProtocol implements Protocol {
             } else {
                 Map<String, String> settings = settings(code, greeting, out);
                 Caller caller = logIn(client, in, out, settings.getOrDefault("user", ""));
-                loginDeadline.cancel(false);
+                client.loggedIn();
                 converse(client, in, out, settings, caller);
             }
         } catch (CutlineException e) {

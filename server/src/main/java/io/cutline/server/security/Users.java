@@ -72,8 +72,12 @@ public final class Users {
                         Verifier.parse(first.verifier()).decoyFor(name), new Caller(name, () -> Rights.NONE)));
     }
 
-    /** For a protocol that sends the password with every request. Only the first time costs a slow hash. */
-    public Caller logIn(String name, String password) {
+    /**
+     * For a protocol that sends the password with every request. Only the first time costs a slow hash.
+     *
+     * @param checkpoint throws if the client has gone while it waited for its turn. Else those that leave would queue without limit
+     */
+    public Caller logIn(String name, String password, Runnable checkpoint) {
         Claim claim = claim(name);
         HashCode fingerprint = fingerprints
                 .newHasher()
@@ -81,7 +85,7 @@ public final class Users {
                 .putUnencodedChars(password)
                 .hash();
         if (matched.getIfPresent(fingerprint) == null) {
-            if (!matchesSlowly(claim.verifier(), password)) {
+            if (!matchesSlowly(claim.verifier(), password, checkpoint)) {
                 throw claim.refusal();
             }
             matched.put(fingerprint, true);
@@ -89,9 +93,10 @@ public final class Users {
         return claim.caller();
     }
 
-    private boolean matchesSlowly(Verifier verifier, String password) {
+    private boolean matchesSlowly(Verifier verifier, String password, Runnable checkpoint) {
         hashing.acquireUninterruptibly();
         try {
+            checkpoint.run();
             return verifier.matches(password);
         } finally {
             hashing.release();

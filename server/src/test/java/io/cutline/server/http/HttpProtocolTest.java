@@ -176,6 +176,16 @@ class HttpProtocolTest {
         assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"POST /echo HTTP/1.1\r\n", "POST /echo HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"})
+    void headersAndTrailersAreLimitedInNumber(String start) throws IOException {
+        send(start + "a:b\r\n".repeat(200) + "\r\n");
+        assertThat(reply()).startsWith("200");
+        send(start + "a:b\r\n".repeat(201) + "\r\n");
+        assertThat(reply()).startsWith("400");
+    }
+
     @Test
     void aQueryThatFailsEarlyGetsAnErrorStatus() throws IOException {
         post("/_sql", "{\"query\": \"rows 5 fail\"}");

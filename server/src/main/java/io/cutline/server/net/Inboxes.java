@@ -1,0 +1,85 @@
+package io.cutline.server.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Bounds what many connections have read and their threads have yet to take, for each and in total. Thread-safe.
+ *
+ * <p>Connections read ahead only while the total is low. After that each reads only when it has nothing, and should even that be
+ * too much, the fullest are dropped.
+ */
+final class Inboxes {
+    private static final int READ_AHEAD_BYTES = 256 << 10;
+    private static final int MESSAGE_OVERHEAD_BYTES = 512;
+    private static final int HEADER_OVERHEAD_BYTES = 128;
+
+    private final long limitBytes;
+
+    /** Only those that hold something. */
+    private final Map<Client, Long> held = new HashMap<>();
+
+    private long totalBytes;
+
+    Inboxes(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** About what a message takes in memory. */
+    static long weight(Object message) {
+        return MESSAGE_OVERHEAD_BYTES
+                + switch (message) {
+                    case ByteBuf bytes -> bytes.readableBytes();
+                    case HttpRequest head -> head.uri().length() + weightOfHeaders(head.headers());
+                    case LastHttpContent last ->
+                        last.content().readableBytes() + weightOfHeaders(last.trailingHeaders());
+                    case ByteBufHolder holder -> holder.content().readableBytes();
+                    default -> 0L;
+                };
+    }
+
+    private static long weightOfHeaders(HttpHeaders headers) {
+        long bytes = 0;
+        for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
+            var header = each.next();
+            bytes += HEADER_OVERHEAD_BYTES
+                    + header.getKey().length()
+                    + header.getValue().length();
+        }
+        return bytes;
+    }
+
+    /** Adds to what a client holds, or takes from it, and says whether it may read more. */
+    synchronized boolean charge(Client client, long bytes) {
+        long now = held.getOrDefault(client, 0L) + bytes;
+        totalBytes += bytes;
+        if (now == 0) {
+            held.remove(client);
+            return true;
+        }
+        held.put(client, now);
+        return now <= READ_AHEAD_BYTES && totalBytes <= limitBytes / 4;
+    }
+
+    /** Takes away all that a client holds, and says how much that was. */
+    synchronized long forget(Client client) {
+        long bytes = held.getOrDefault(client, 0L);
+        charge(client, -bytes);
+        return bytes;
+    }
+
+    /** The client to drop, while the total is over the limit. */
+    synchronized Optional<Client> excess() {
+        return totalBytes <= limitBytes
+                ? Optional.empty()
+                : Optional.of(Collections.max(held.entrySet(), Map.Entry.comparingByValue())
+                        .getKey());
+    }
+}
