@@ -21,7 +21,8 @@ those reported. A pledge makes a copy doubtful under a new nonce, even if it was
 tells Ratis that it has every vote in that term, and the nonces are admitted at the index of the leader's first entry.
 A new group is the case in which all logs are empty; it has no code of its own.
 
-**Every append names the receiver's nonce**, so nothing sent before a restart or a pledge is taken after it.
+**Every append names the receiver's nonce**, so nothing sent before a restart or a pledge is taken after it. Votes and term checks
+name it too, so that [a replaced node that wakes](bug-02-woken-predecessor.md) counts for nothing.
 
 A lone voter is trusted at once. With two voters, every restart is a roll call.
 

@@ -1,15 +1,19 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /** The calls that carry Ratis's messages, which travel in its own encoding. */
 final class Calls {
-    public record Encoded(UUID group, byte[] message) {}
+    /** @param incumbent the only nonce under which the receiver may vote */
+    public record Encoded(
+            UUID group, byte[] message, @Added(tag = 0) Optional<Long> incumbent) {}
 
     public record Append(UUID group, long term, RecoveryGate.Pass pass, byte[] message) {}
 

@@ -81,7 +81,7 @@ final class Inbox {
     CompletableFuture<byte[]> vote(Calls.Encoded request) {
         return handle(() -> {
             RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(request.message());
-            RatisRun own = trusted();
+            RatisRun own = trusted(request);
             if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
                 throw ErrorCode.UNAVAILABLE.error("this replica is standing too, and goes first");
             }
@@ -102,7 +102,7 @@ final class Inbox {
     }
 
     CompletableFuture<byte[]> stand(Calls.Encoded request) {
-        return handle(() -> trusted()
+        return handle(() -> trusted(request)
                 .server()
                 .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request.message()))
                 .toByteArray());
@@ -122,9 +122,9 @@ final class Inbox {
         }
     }
 
-    private RatisRun trusted() {
-        if (!gate.isTrusted()) {
-            throw ErrorCode.UNAVAILABLE.error("this replica is recovering");
+    private RatisRun trusted(Calls.Encoded request) {
+        if (!gate.isTrustedAs(request.incumbent())) {
+            throw ErrorCode.UNAVAILABLE.error("this replica is recovering, or is not the one that the caller knows");
         }
         return run.get();
     }

@@ -35,9 +35,9 @@ public final class RatisHost implements RaftHost {
         this.transport = transport;
         this.scheduler = scheduler;
         this.settings = settings;
-        termChecks = new TermChecks(transport, scheduler, group -> {
+        termChecks = new TermChecks(transport, scheduler, (group, incumbent) -> {
             RatisReplica replica = replicas.get(group);
-            return replica == null ? OptionalLong.empty() : replica.trustedTerm();
+            return replica == null ? OptionalLong.empty() : replica.trustedTerm(incumbent);
         });
         route(
                 Calls.APPEND,

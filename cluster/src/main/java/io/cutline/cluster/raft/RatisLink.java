@@ -154,7 +154,10 @@ final class RatisLink implements ServerFactory, RaftServerRpc {
 
     private CompletableFuture<byte[]> call(Rpc<Calls.Encoded, byte[]> rpc, ByteString peer, byte[] message) {
         Duration timeout = wiring.settings().electionTimeout();
-        return wiring.transport().call(peer.toStringUtf8(), rpc, new Calls.Encoded(wiring.group(), message), timeout);
+        String node = peer.toStringUtf8();
+        var request = new Calls.Encoded(
+                wiring.group(), message, wiring.gate().incumbents().of(node));
+        return wiring.transport().call(node, rpc, request, timeout);
     }
 
     @Override

@@ -77,7 +77,7 @@ final class RatisReplica implements RaftReplica, LogView {
         Transport transport = host.transport();
         boolean preferred = members.indexOf(transport.self()) == 0;
         RecoveryGate gate = new RecoveryGate(transport.self(), preferred, this, new SecureRandom()::nextLong);
-        Admissions admissions = new Admissions(this);
+        Admissions admissions = new Admissions(this, gate);
         LogFolder log = new LogFolder(folder, group);
         wiring = new Wiring(
                 group, transport, host.settings(), host.throttle(), log, machine, gate, admissions, this::fail);
@@ -145,8 +145,8 @@ final class RatisReplica implements RaftReplica, LogView {
         return ratis.leads(term) ? Role.LEADER : Role.FOLLOWER;
     }
 
-    OptionalLong trustedTerm() {
-        return !stopped.get() && wiring.gate().isTrusted() ? OptionalLong.of(term()) : OptionalLong.empty();
+    OptionalLong trustedTerm(Optional<Long> incumbent) {
+        return !stopped.get() && wiring.gate().isTrustedAs(incumbent) ? OptionalLong.of(term()) : OptionalLong.empty();
     }
 
     @Override
@@ -162,7 +162,8 @@ final class RatisReplica implements RaftReplica, LogView {
         RatisRun ratis = run;
         Voters voters = ratis.voters();
         return role(ratis, term) == Role.LEADER
-                ? host.termChecks().confirm(wiring.group(), term, voters)
+                ? host.termChecks()
+                        .confirm(wiring.group(), term, voters, wiring.gate().incumbents())
                 : CompletableFuture.completedFuture(false);
     }
 

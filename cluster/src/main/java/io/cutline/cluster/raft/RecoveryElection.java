@@ -135,10 +135,16 @@ final class RecoveryElection {
     private boolean shouldClaim(Voters voters, Map<String, RecoveryGate.Report> reports) {
         // Ratis stops a replica that may not stand from voting too, so an election cannot count on it.
         // Nor can it count on one that takes other nodes for the voters, and so needs another quorum.
+        // Nor on one whose seat another node of its name has taken.
+        Incumbents incumbents = reports.values().stream()
+                .flatMap(report -> report.incumbents().stream())
+                .max(Incumbents.BY_AGE)
+                .orElse(Incumbents.NONE);
         List<String> electors = voters.all().stream()
                 .filter(node -> reports.get(node).trusted()
                         && reports.get(node).logPosition().eligible())
                 .filter(node -> reports.get(node).voters().equals(voters))
+                .filter(node -> !incumbents.displace(node, reports.get(node).nonce()))
                 .toList();
         return !voters.isQuorum(electors)
                 && reports.values().stream().noneMatch(RecoveryGate.Report::leading)

@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.core.wire.Added;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.function.LongSupplier;
  * Recovering ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
  *    └────── every replica's promise ────▶ Chosen ──── applied up to the index ──▶ Trusted
  * any ────── its own promise ─────────▶ Recovering, under a new nonce
+ * any ────── another in its seat ─────▶ Recovering, under a new nonce
  * </pre>
  */
 final class RecoveryGate {
@@ -34,13 +36,23 @@ final class RecoveryGate {
      * @param nonce the receiver's, which shows that the append was sent after it last started or promised
      * @param index for a recovering receiver: it is whole once it has applied this far
      */
-    public record Pass(long nonce, Optional<Long> index) {}
+    public record Pass(
+            long nonce,
+            Optional<Long> index,
+            @Added(tag = 0) Optional<Incumbents> incumbents) {}
 
     /** Why an append was turned away: it named another nonce, or the replica still waits to be admitted. */
     public record Refusal(long nonce, boolean recovering) {}
 
     /** A replica's answer to a recovery election. */
-    public record Report(long term, boolean trusted, boolean leading, Voters voters, LogPosition logPosition) {}
+    public record Report(
+            long term,
+            boolean trusted,
+            boolean leading,
+            Voters voters,
+            LogPosition logPosition,
+            @Added(tag = 0) long nonce,
+            @Added(tag = 1) Optional<Incumbents> incumbents) {}
 
     /** Only the log bears on safety. Among equal logs, the replica with the least to replay is ready soonest. */
     public record LogPosition(Machine.Position last, boolean eligible, long appliedIndex, boolean preferred) {
@@ -72,7 +84,8 @@ final class RecoveryGate {
     private final LogView log;
     private final LongSupplier nonces;
     private volatile Standing standing;
-    private long nonce;
+    private volatile long nonce;
+    private volatile Incumbents incumbents;
 
     /** @param preferred whether this replica should win a recovery election among equal logs */
     RecoveryGate(String self, boolean preferred, LogView log, LongSupplier nonces) {
@@ -84,8 +97,9 @@ final class RecoveryGate {
     }
 
     private void doubt() {
-        nonce = nonces.getAsLong();
         standing = new Recovering();
+        nonce = nonces.getAsLong();
+        incumbents = Incumbents.NONE;
     }
 
     /** Starts afresh. A lone voter has nobody to ask, and nobody to contradict. */
@@ -103,6 +117,26 @@ final class RecoveryGate {
     /** Whether this replica may vote, stand and answer. */
     boolean isTrusted() {
         return standing instanceof Trusted || (hasCaughtUp() && promote());
+    }
+
+    /** Whether this replica's vote or term may count with a caller that takes {@code incumbent} for its nonce. */
+    boolean isTrustedAs(Optional<Long> incumbent) {
+        return incumbent.orElse(nonce) == nonce && isTrusted();
+    }
+
+    Incumbents incumbents() {
+        return incumbents;
+    }
+
+    /** On the leader of {@code term}: from now on, only this nonce speaks for the node. */
+    synchronized void seat(long term, String node, long itsNonce) {
+        incumbents = incumbents.seat(term, node, itsNonce);
+    }
+
+    /** What the leader of {@code term} tells with an append whose entries it has already read. */
+    synchronized Incumbents proclaim(long term) {
+        seat(term, self, nonce);
+        return incumbents.among(log.voters().all());
     }
 
     private boolean hasCaughtUp() {
@@ -124,12 +158,20 @@ final class RecoveryGate {
 
     /** Looks at the pass that came with an append, and lets it admit this replica if it can. */
     synchronized Optional<Refusal> admit(long term, Pass pass) {
+        Incumbents told = pass.incumbents().orElse(Incumbents.NONE);
+        if (pass.nonce() == nonce && told.displace(self, nonce) && term >= log.term()) {
+            // Another node has had this one's name meanwhile, and what that acknowledged is as good as forgotten.
+            doubt();
+        }
         boolean recovering = standing instanceof Recovering;
         if (pass.nonce() != nonce || (recovering && pass.index().isEmpty())) {
             return Optional.of(new Refusal(nonce, recovering));
         }
         if (recovering) {
             standing = new Admitted(term, pass.index().get());
+        }
+        if (Incumbents.BY_AGE.compare(told, incumbents) > 0) {
+            incumbents = told;
         }
         return Optional.empty();
     }
@@ -164,7 +206,13 @@ final class RecoveryGate {
         LogPosition logPosition =
                 new LogPosition(log.last(), log.voters().isEligible(self), log.appliedIndex(), preferred);
         return new Report(
-                Math.max(log.term(), log.promisedTerm()), isTrusted(), isLeading(), log.voters(), logPosition);
+                Math.max(log.term(), log.promisedTerm()),
+                isTrusted(),
+                isLeading(),
+                log.voters(),
+                logPosition,
+                nonce,
+                Optional.of(incumbents));
     }
 
     private boolean isLeading() {

@@ -3,25 +3,29 @@ package io.cutline.cluster.raft;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Asks a quorum whether a later term has begun. All that a node asks at about one moment goes in one message a peer.
  * A check never joins a message that has already left, since those answers would be older than the question.
  */
 final class TermChecks {
-    public record Question(List<UUID> groups) {}
+    /** @param incumbents by group, the only nonce under which the node may answer */
+    public record Question(
+            List<UUID> groups, @Added(tag = 0) Map<UUID, Long> incumbents) {}
 
     /** The terms of those groups of which the node has a trusted replica. */
     public record Terms(Map<UUID, Long> terms) {}
@@ -33,20 +37,25 @@ final class TermChecks {
     private final Scheduler scheduler;
     private List<Check> waiting = new ArrayList<>();
 
-    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted */
-    TermChecks(Transport transport, Scheduler scheduler, Function<UUID, OptionalLong> trustedTerm) {
+    /** @param trustedTerm the term of this node's replica of a group, if it has one and that is trusted under the nonce */
+    TermChecks(Transport transport, Scheduler scheduler, BiFunction<UUID, Optional<Long>, OptionalLong> trustedTerm) {
         this.transport = transport;
         this.scheduler = scheduler;
         transport.serve(TERMS, (_, question) -> {
             Map<UUID, Long> terms = new LinkedHashMap<>();
-            question.groups().forEach(group -> trustedTerm.apply(group).ifPresent(term -> terms.put(group, term)));
+            question.groups()
+                    .forEach(group -> trustedTerm
+                            .apply(
+                                    group,
+                                    Optional.ofNullable(question.incumbents().get(group)))
+                            .ifPresent(term -> terms.put(group, term)));
             return CompletableFuture.completedFuture(new Terms(terms));
         });
     }
 
     /** The caller has just seen that its own replica leads in {@code term}. */
-    CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters) {
-        Check check = new Check(group, term, voters);
+    CompletableFuture<Boolean> confirm(UUID group, long term, Voters voters, Incumbents incumbents) {
+        Check check = new Check(group, term, voters, incumbents);
         check.answer(transport.self(), true);
         if (!check.result.isDone()) {
             enqueue(check);
@@ -79,8 +88,10 @@ final class TermChecks {
     }
 
     private void ask(String peer, List<Check> checks) {
+        Map<UUID, Long> incumbents = new LinkedHashMap<>();
+        checks.forEach(check -> check.incumbents.of(peer).ifPresent(nonce -> incumbents.put(check.group, nonce)));
         Question question = new Question(
-                checks.stream().map(check -> check.group).distinct().toList());
+                checks.stream().map(check -> check.group).distinct().toList(), incumbents);
         transport.call(peer, TERMS, question, TIMEOUT).whenComplete((reply, failure) -> {
             Map<UUID, Long> terms = failure == null ? reply.terms() : Map.of();
             for (Check check : checks) {
@@ -93,14 +104,16 @@ final class TermChecks {
         final UUID group;
         final long term;
         final Voters voters;
+        final Incumbents incumbents;
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
         private final Set<String> agreed = ConcurrentHashMap.newKeySet();
         private final Set<String> possible = ConcurrentHashMap.newKeySet();
 
-        Check(UUID group, long term, Voters voters) {
+        Check(UUID group, long term, Voters voters, Incumbents incumbents) {
             this.group = group;
             this.term = term;
             this.voters = voters;
+            this.incumbents = incumbents;
             possible.addAll(voters.all());
         }
 

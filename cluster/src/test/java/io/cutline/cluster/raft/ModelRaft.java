@@ -61,7 +61,7 @@ final class ModelRaft implements LogView {
         }
     }
 
-    public record Vote(long term, Machine.Position last) {}
+    public record Vote(long term, Machine.Position last, Optional<Long> incumbent) {}
 
     public record Append(
             long term, RecoveryGate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
@@ -120,7 +120,7 @@ final class ModelRaft implements LogView {
     private final Owner owner;
     private final RecoveryGate gate;
     private final RecoveryElection recoveryElection;
-    private final Admissions admissions = new Admissions(this);
+    private final Admissions admissions;
     private final TermChecks termChecks;
     private final Map<String, Progress> followers = new TreeMap<>();
     private final Map<String, Progress> learners = new TreeMap<>();
@@ -149,13 +149,14 @@ final class ModelRaft implements LogView {
         // Safety must not rest on a leader resigning promptly.
         patienceNanos = random.nextLong(2, 12) * ELECTION_NANOS;
         gate = new RecoveryGate(node.self(), false, this, random::nextLong);
+        admissions = new Admissions(this, gate);
         if (configuration().all().size() == 1) {
             gate.reset();
         }
         termChecks = new TermChecks(
                 node,
                 node,
-                _ -> isTrusted() || bug == Bug.RECOVERING_REPLICA_CONFIRMS
+                (_, incumbent) -> isTrustedAs(incumbent) || bug == Bug.RECOVERING_REPLICA_CONFIRMS
                         ? OptionalLong.of(disk.term)
                         : OptionalLong.empty());
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
@@ -185,7 +186,9 @@ final class ModelRaft implements LogView {
                         true,
                         report.leading(),
                         report.voters(),
-                        new RecoveryGate.LogPosition(logPosition.last(), true, -1, false))
+                        new RecoveryGate.LogPosition(logPosition.last(), true, -1, false),
+                        report.nonce(),
+                        report.incumbents())
                 : report;
     }
 
@@ -193,6 +196,10 @@ final class ModelRaft implements LogView {
         return bug == Bug.NO_GATE
                 || gate.isTrusted()
                 || (bug == Bug.LEARNER_TRUSTED_AT_ONCE && owner.learners().contains(node.self()));
+    }
+
+    private boolean isTrustedAs(Optional<Long> incumbent) {
+        return gate.isTrusted() ? gate.isTrustedAs(incumbent) : isTrusted();
     }
 
     void expectMembers(List<String> members) {
@@ -208,7 +215,7 @@ final class ModelRaft implements LogView {
     }
 
     CompletableFuture<Boolean> confirmLeadership() {
-        return termChecks.confirm(GROUP, disk.term, configuration());
+        return termChecks.confirm(GROUP, disk.term, configuration(), gate.incumbents());
     }
 
     private void tick() {
@@ -246,19 +253,26 @@ final class ModelRaft implements LogView {
             takeOffice();
         }
         for (String peer : peers()) {
-            node.call(peer, VOTE, new Vote(term, last()), TIMEOUT).thenAccept(reply -> {
-                see(reply.term());
-                boolean decided = voters.isQuorum(votes);
-                if (reply.agreed() && votes.add(peer) && !decided && voters.isQuorum(votes) && disk.term == term) {
-                    takeOffice();
-                }
-            });
+            node.call(peer, VOTE, new Vote(term, last(), gate.incumbents().of(peer)), TIMEOUT)
+                    .thenAccept(reply -> {
+                        see(reply.term());
+                        boolean decided = voters.isQuorum(votes);
+                        if (reply.agreed()
+                                && votes.add(peer)
+                                && !decided
+                                && voters.isQuorum(votes)
+                                && disk.term == term) {
+                            takeOffice();
+                        }
+                    });
         }
     }
 
     private Reply onVote(String candidate, Vote vote) {
         boolean hasStoppedVoting = leader.isEmpty() && !configuration().isEligible(node.self());
-        if (!isTrusted() || hasStoppedVoting || !configuration().current().contains(candidate)) {
+        if (!isTrustedAs(vote.incumbent())
+                || hasStoppedVoting
+                || !configuration().current().contains(candidate)) {
             return new Reply(0, false, Optional.empty());
         }
         see(vote.term());

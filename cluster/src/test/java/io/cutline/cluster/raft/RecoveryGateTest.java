@@ -59,7 +59,7 @@ class RecoveryGateTest {
     }
 
     private static RecoveryGate.Pass pass(long nonce) {
-        return new RecoveryGate.Pass(nonce, Optional.of(8L));
+        return new RecoveryGate.Pass(nonce, Optional.of(8L), Optional.empty());
     }
 
     /** The leader of term 5 lost its disk, so the recovery election chose term 5 again. One of its appends is still on its way. */

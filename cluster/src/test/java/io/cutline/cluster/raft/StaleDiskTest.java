@@ -155,7 +155,7 @@ class StaleDiskTest {
             Voters voters = new Voters(List.of("a", "b", "c"), List.of());
             assertThat(leader.host
                             .termChecks()
-                            .confirm(group.id(), term, voters)
+                            .confirm(group.id(), term, voters, Incumbents.NONE)
                             .join())
                     .isFalse();
             assertUnavailable(group, "c");

@@ -25,11 +25,11 @@ class TermChecksTest {
     private TermChecks start(String name) {
         SimNode node = sim.start(name);
         terms.put(name, 5L);
-        return new TermChecks(node, node, _ -> OptionalLong.of(terms.get(name)));
+        return new TermChecks(node, node, (_, _) -> OptionalLong.of(terms.get(name)));
     }
 
     private boolean confirm(Voters voters) {
-        CompletableFuture<Boolean> result = checks.confirm(new UUID(0, 0), 5, voters);
+        CompletableFuture<Boolean> result = checks.confirm(new UUID(0, 0), 5, voters, Incumbents.NONE);
         assertThat(sim.runUntil(result::isDone, Duration.ofMillis(50))).isTrue();
         return result.join();
     }
@@ -61,9 +61,9 @@ class TermChecksTest {
             sizes.add(question.groups().size());
             return new CompletableFuture<>();
         });
-        IntStream.range(0, 20).forEach(group -> checks.confirm(new UUID(0, group), 5, THREE));
+        IntStream.range(0, 20).forEach(group -> checks.confirm(new UUID(0, group), 5, THREE, Incumbents.NONE));
         sim.run(Duration.ofMillis(50));
-        checks.confirm(new UUID(0, 0), 5, THREE);
+        checks.confirm(new UUID(0, 0), 5, THREE, Incumbents.NONE);
         sim.run(Duration.ofMillis(50));
         assertThat(sizes).containsExactly(20, 1);
     }

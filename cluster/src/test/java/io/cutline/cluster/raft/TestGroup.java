@@ -115,6 +115,11 @@ final class TestGroup implements AutoCloseable {
             return replica.status().term();
         }
 
+        void meet(Node other) {
+            other.network.learn(self(), "127.0.0.1:" + network.port());
+            network.learn(other.self(), "127.0.0.1:" + other.network.port());
+        }
+
         void stop() {
             network.close();
             host.close();
@@ -155,21 +160,33 @@ final class TestGroup implements AutoCloseable {
 
     /** The replica has yet to be told whom to expect. */
     Node open(String name, List<String> members) throws IOException {
+        return open(name, root.resolve(name), members);
+    }
+
+    /** Starts another node of this name, on an empty disk. The first runs on, and is the caller's to stop. */
+    Node replace(String name) throws IOException {
+        Node node = open(name, root.resolve(name + ".new"), founders);
+        node.replica.expectMembers(List.of(), List.of());
+        return node;
+    }
+
+    private Node open(String name, Path disk, List<String> members) throws IOException {
         Node node = new Node(name);
         try {
-            node.machine = new ListMachine(root.resolve(name).resolve("machine"));
-            node.replica =
-                    node.host.open(id, root.resolve(name).resolve("raft"), members, node.machine, node.failures::add);
+            node.machine = new ListMachine(disk.resolve("machine"));
+            node.replica = node.host.open(id, disk.resolve("raft"), members, node.machine, node.failures::add);
         } catch (IOException e) {
             node.stop();
             throw e;
         }
-        nodes.put(name, node);
-        for (Node other : nodes.values()) {
-            other.network.learn(name, "127.0.0.1:" + node.network.port());
-            node.network.learn(other.self(), "127.0.0.1:" + other.network.port());
-        }
+        enlist(node);
         return node;
+    }
+
+    /** Makes this the node that the others reach under its name. */
+    void enlist(Node node) {
+        nodes.put(node.self(), node);
+        nodes.values().forEach(node::meet);
     }
 
     void stop(String... names) {

@@ -7,6 +7,7 @@ import io.cutline.core.CutlineException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -60,7 +61,11 @@ class TiedElectionTest {
                 .build();
         return group.node(from)
                 .network
-                .call("b", Calls.VOTE, new Calls.Encoded(group.id(), request.toByteArray()), Duration.ofMinutes(1))
+                .call(
+                        "b",
+                        Calls.VOTE,
+                        new Calls.Encoded(group.id(), request.toByteArray(), Optional.empty()),
+                        Duration.ofMinutes(1))
                 .handle((_, failure) ->
                         failure == null ? "" : CutlineException.of(failure).getMessage())
                 .join();

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.planted.StandIn;
+import java.util.Optional;
 
 /** A replica that starts believes whatever its disk holds. */
 public final class TrustAnyDisk {
@@ -9,5 +10,11 @@ public final class TrustAnyDisk {
     @StandIn(in = RecoveryGate.class)
     static boolean isLoneVoter(RecoveryGate gate) {
         return true;
+    }
+
+    /** Or its leader would notice the new nonce, and make it doubt after all. */
+    @StandIn(in = {Admissions.class, RatisLink.class})
+    static Optional<Long> of(Incumbents incumbents, String node) {
+        return Optional.empty();
     }
 }
