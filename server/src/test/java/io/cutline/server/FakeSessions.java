@@ -172,6 +172,12 @@ public final class FakeSessions implements Sessions {
         }
 
         @Override
+        public void beginImplicit() {}
+
+        @Override
+        public void endImplicit() {}
+
+        @Override
         public void fail() {
             status = status == Status.IDLE ? status : Status.FAILED;
         }

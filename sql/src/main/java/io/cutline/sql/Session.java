@@ -64,6 +64,15 @@ public interface Session extends AutoCloseable {
     /** For a connection that outlives its sessions: goes on from the {@link #leastCut} of the one before. */
     void advanceTo(long leastCut);
 
+    /**
+     * Unless a transaction is open, makes the statements from here to {@link #endImplicit} one, which {@link #status} does not
+     * show. A failure, COMMIT or ROLLBACK ends it sooner, and BEGIN takes it over.
+     */
+    void beginImplicit();
+
+    /** Commits what {@link #beginImplicit} began, if that is still open. */
+    void endImplicit();
+
     /** Aborts an open transaction, for a failure that the protocol found by itself. */
     void fail();
 

@@ -45,6 +45,14 @@ class HttpSqlTest {
     }
 
     @Test
+    void aWholeCutIsNotTakenForNoBound() {
+        RestClient.Response refused = rest.post("/_sql", """
+                {"query": "SELECT count(*) FROM parts", "min_cut": {"id": "999999999", "age_ms": 0}}""");
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(refused.body()).contains("min_cut");
+    }
+
+    @Test
     void anOperatorFindsAnEndlessQueryCancelsItAndFindsItInTheLog() {
         String sql = "select max(a.n + b.n * c.n) from parts a, parts b, parts c where c.maker <> 'it''s'";
         CompletableFuture<RestClient.Response> answer =

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.zip.GZIPInputStream;
 
 /** One request's body, as it arrives. Closing it skips what is left, so that the next request can be read. */
 final class Body extends InputStream {
@@ -125,7 +124,7 @@ final class Body extends InputStream {
                 head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
         return switch (encoding) {
             case "identity" -> this;
-            case "gzip", "x-gzip" -> hasMore() ? new GZIPInputStream(this, STEP_BYTES) : this;
+            case "gzip", "x-gzip" -> hasMore() ? new WholeGzip(this, STEP_BYTES) : this;
             default ->
                 throw ErrorCode.BAD_REQUEST.error("content encoding [", encoding, "] is not supported; use gzip");
         };

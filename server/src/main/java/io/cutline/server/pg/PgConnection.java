@@ -109,6 +109,7 @@ final class PgConnection {
         }
         while (results.hasNext()) {
             Session.Status before = session.status();
+            session.beginImplicit();
             Result result = results.next();
             try (Cursor cursor = new Cursor(result, Formats.TEXT)) {
                 result.columns().ifPresent(columns -> out.rowDescription(columns, Formats.TEXT));
@@ -175,6 +176,7 @@ final class PgConnection {
         sql = portal.statement().sql();
         Session.Status before = session.status();
         checkpoint();
+        session.beginImplicit();
         portal.cursor(session).send(out, maxRows > 0 ? maxRows : Long.MAX_VALUE, session.timeZone(), this::checkpoint);
         closePortalsIfEnded(before);
     }
@@ -191,6 +193,7 @@ final class PgConnection {
     private void ready() {
         if (session.status() == Session.Status.IDLE) {
             portals.closeAll();
+            session.endImplicit();
         }
         Map<String, String> settings = session.reportedSettings();
         if (!settings.equals(reported)) {

@@ -60,6 +60,11 @@ public final class SqlEndpoint {
         if (body.hasNonNull("params") && !body.get("params").isArray()) {
             throw ErrorCode.BAD_REQUEST.error("\"params\" must be an array");
         }
+        for (String key : KEYS) {
+            if (!key.equals("params") && body.path(key).isContainerNode()) {
+                throw ErrorCode.BAD_REQUEST.error('"', key, "\" takes a single value, not an object or an array");
+            }
+        }
         return new Reply.Streamed(200, json -> {
             try (Session session = sessions.open(Map.of(), request.caller())) {
                 request.client().whenGone(session::cancel);

@@ -135,8 +135,11 @@ final class Settings {
 
     void end(boolean committed) {
         session = committed ? session : new HashMap<>(beforeTransaction);
+        // Every statement of the protocol comes here, and nearly all have set only their isolation, which is not
+        // reported.
+        local.remove(Setting.TRANSACTION_ISOLATION.key);
+        reported = committed && local.isEmpty() ? reported : null;
         local.clear();
-        reported = null;
     }
 
     Map<String, String> reported() {

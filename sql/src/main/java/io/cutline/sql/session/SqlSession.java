@@ -266,6 +266,16 @@ final class SqlSession implements Session {
     }
 
     @Override
+    public void beginImplicit() {
+        transaction.beginImplicit();
+    }
+
+    @Override
+    public void endImplicit() {
+        transaction.endImplicit();
+    }
+
+    @Override
     public void fail() {
         memory.releaseLast();
         transaction.fail();

@@ -10,11 +10,19 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 
-/** A session's transaction, and the cuts that it reads at. Outside BEGIN, each statement is a transaction of its own. */
+/** A session's transaction, and the cuts that it reads at. Outside one, each statement is a transaction of its own. */
 final class Transaction {
+    private enum State {
+        NONE,
+        /** Begun by the protocol. A failure ends it. */
+        IMPLICIT,
+        EXPLICIT,
+        FAILED
+    }
+
     private final SqlService.Host host;
     private final Settings settings;
-    private Session.Status status = Session.Status.IDLE;
+    private State state = State.NONE;
     private Instant began;
     private boolean hasQueried;
     private HeldCut held;
@@ -26,39 +34,58 @@ final class Transaction {
     }
 
     Session.Status status() {
-        return status;
+        return switch (state) {
+            case NONE, IMPLICIT -> Session.Status.IDLE;
+            case EXPLICIT -> Session.Status.IN_TRANSACTION;
+            case FAILED -> Session.Status.FAILED;
+        };
     }
 
-    /** A second BEGIN changes nothing. */
+    /** An implicit transaction becomes this one. A second BEGIN changes nothing. */
     void begin() {
-        if (status == Session.Status.IDLE) {
-            status = Session.Status.IN_TRANSACTION;
+        beginImplicit();
+        if (state == State.IMPLICIT) {
+            state = State.EXPLICIT;
+        }
+    }
+
+    void beginImplicit() {
+        if (state == State.NONE) {
+            state = State.IMPLICIT;
             began = host.clock().instant();
             hasQueried = false;
             settings.begin();
         }
     }
 
+    void endImplicit() {
+        if (state == State.IMPLICIT) {
+            end(true);
+        }
+    }
+
     /** Returns whether it committed, which a failed one cannot. */
     boolean end(boolean commit) {
-        boolean committed = commit && status != Session.Status.FAILED;
-        if (status != Session.Status.IDLE) {
+        boolean committed = commit && state != State.FAILED;
+        if (state != State.NONE) {
             settings.end(committed);
         }
-        status = Session.Status.IDLE;
+        state = State.NONE;
         dropCut();
         return committed;
     }
 
     void fail() {
-        if (status == Session.Status.IN_TRANSACTION) {
-            status = Session.Status.FAILED;
+        if (state == State.IMPLICIT) {
+            end(false);
+        } else if (state == State.EXPLICIT) {
+            state = State.FAILED;
             dropCut();
         }
     }
 
     void requireNotFailed() {
-        if (status == Session.Status.FAILED) {
+        if (state == State.FAILED) {
             throw ErrorCode.IN_FAILED_TRANSACTION.error(
                     "current transaction is aborted, commands ignored until end of transaction block");
         }
@@ -67,7 +94,7 @@ final class Transaction {
     /** Changes a setting. The isolation level is fixed once a query has relied on it. */
     void assign(Statement.Assign assign) {
         boolean ofTransaction = assign.name().toLowerCase(Locale.ROOT).startsWith("transaction_");
-        if (status == Session.Status.IDLE && (assign.local() || ofTransaction)) {
+        if (state == State.NONE && (assign.local() || ofTransaction)) {
             return;
         }
         String isolation = settings.get(Setting.TRANSACTION_ISOLATION);
@@ -79,7 +106,7 @@ final class Transaction {
 
     /** The value of {@code now()}. */
     Instant startTime() {
-        return status == Session.Status.IDLE ? host.clock().instant() : began;
+        return state == State.NONE ? host.clock().instant() : began;
     }
 
     /** A cut that covers these indices, and is no older than any that the connection has read. */
@@ -96,7 +123,7 @@ final class Transaction {
         if (held == null) {
             CutLease lease = watch.await(host.cuts().acquire(wanted));
             newestCut = lease.cut().id();
-            if (status == Session.Status.IDLE
+            if (state == State.NONE
                     || settings.get(Setting.TRANSACTION_ISOLATION).startsWith("read ")) {
                 return new Snapshot(lease, indices, lease::close);
             }
