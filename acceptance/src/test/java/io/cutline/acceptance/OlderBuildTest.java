@@ -1,10 +1,15 @@
 package io.cutline.acceptance;
 
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.harness.local.Ports;
+import io.cutline.tools.client.Json;
+import io.cutline.tools.client.Node;
 import io.cutline.tools.client.RestClient;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,15 +20,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** This build beside the last one whose wire and disk versions were 3, which encoded enums by their order. */
+/** This build beside earlier ones, which are built from the history. */
 class OlderBuildTest {
-    private static final String OLDER_COMMIT = "c8af770";
+    /** The last whose wire and disk versions were 3, which encoded enums by their order. */
+    private static final String FORMAT_3 = "c8af770";
+
+    private static final String FORMAT_4 = "f5f98ea";
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final Path HOME = Path.of(System.getProperty("cutline.home"));
 
     @TempDir
@@ -46,7 +57,7 @@ class OlderBuildTest {
 
     @Test
     void nodesAndFoldersOfTheTwoBuildsRefuseEachOtherAndABackupCrosses() throws Exception {
-        Path older = olderBuild();
+        Path older = olderBuild(FORMAT_3);
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
             // A cluster's ports begin with its first node's SQL port, three for each node, and it has ten.
             int port = Integer.parseInt(cluster.node(0).sql().split(":")[1]) + 3;
@@ -99,6 +110,70 @@ class OlderBuildTest {
         }
     }
 
+    /** Some writes are in committed shards, and on the two nodes that are killed the later ones are only in the logs. */
+    @Test
+    void theFoldersOfAnEarlierBuildOfThisFormatOpenWithNothingLost() throws Exception {
+        Path older = olderBuild(FORMAT_4);
+        Path cluster = dir.resolve("cluster");
+        String folder = "--dir=" + cluster;
+        try {
+            require(cutline(older, "cluster", "start", "--heap=512m", folder, "--base-port=" + Ports.freeRange(30)));
+            List<Node> nodes = Node.readAll(cluster.resolve("cluster.json"));
+            RestClient rest = nodes.getFirst().rest();
+            rest.awaitGreen(PATIENCE);
+            Map.of("copied", 2, "single", 0).forEach((index, replicas) -> {
+                rest.put("/" + index, """
+                        {"settings": {"number_of_shards": 6, "number_of_replicas": %d},
+                         "mappings": {"properties": {"n": {"type": "long"}}}}""".formatted(replicas)).require();
+                write(rest, index, 0, 300);
+            });
+            require(cutline(older, "cluster", "stop", folder));
+            require(cutline(older, "cluster", "start", folder));
+            rest.awaitGreen(PATIENCE);
+            for (String index : List.of("copied", "single")) {
+                write(rest, index, 200, 500);
+                rest.delete("/" + index + "/_doc/7").require();
+                rest.put("/" + index + "/_mapping", "{\"properties\": {\"word\": {\"type\": \"keyword\"}}}")
+                        .require();
+            }
+            JsonNode before = everything(rest);
+            assertThat(before).hasSize(2 * 499);
+            Node.readAll(cluster.resolve("cluster.json")).stream()
+                    .skip(1)
+                    .forEach(node -> ProcessHandle.of(node.pid()).orElseThrow().destroyForcibly());
+            require(cutline(older, "cluster", "stop", folder));
+
+            require(cutline(HOME, "cluster", "start", folder));
+            for (Node node : nodes) {
+                node.rest().awaitGreen(PATIENCE);
+                assertThat(everything(node.rest())).isEqualTo(before);
+            }
+            write(rest, "copied", 500, 600);
+            assertThat(everything(rest)).hasSize(before.size() + 100);
+        } finally {
+            require(cutline(HOME, "cluster", "stop", folder));
+        }
+    }
+
+    private static void write(RestClient rest, String index, int from, int to) {
+        String body = IntStream.range(from, to)
+                .mapToObj(n -> """
+                        {"index": {"_index": "%s", "_id": "%d"}}
+                        {"n": %d, "word": "w%d"}
+                        """.formatted(index, n, n + from, n))
+                .collect(Collectors.joining());
+        assertThat(rest.bulk(body).require().path("errors").asBoolean()).isFalse();
+    }
+
+    private static JsonNode everything(RestClient rest) {
+        String query = """
+                SELECT 'copied', _id, _seq_no, n, word FROM copied
+                UNION ALL SELECT 'single', _id, _seq_no, n, word FROM single ORDER BY 1, 2""";
+        return rest.post("/_sql", Json.write(Map.of("query", query, "freshness", "latest")))
+                .require()
+                .get("rows");
+    }
+
     private void assertRefusedUntouched(Path home, Path data, String message) throws Exception {
         Map<Path, String> before = contents(data);
         try (Program node = start(cutline(home, "node", "--name=n0", "--data=" + data, "--seeds=127.0.0.1:1"))) {
@@ -120,13 +195,13 @@ class OlderBuildTest {
     }
 
     /** Taken from the history once, and kept with the launcher's builds. */
-    private Path olderBuild() throws Exception {
-        Path home = HOME.resolve("build/commit-" + OLDER_COMMIT);
+    private Path olderBuild(String commit) throws Exception {
+        Path home = HOME.resolve("build/commit-" + commit);
         if (Files.notExists(home)) {
+            assumeTrue(Files.notExists(HOME.resolve(".git/shallow")), "a shallow clone has no older build");
             String sources = dir.resolve("sources.tar").toString();
-            try (Program git =
-                    start(List.of("env", "git", "-C", HOME.toString(), "archive", "-o", sources, OLDER_COMMIT))) {
-                assumeTrue(git.awaitExit() == 0, "this needs git, and a clone whose history has " + OLDER_COMMIT);
+            try (Program git = start(List.of("env", "git", "-C", HOME.toString(), "archive", "-o", sources, commit))) {
+                needs(git.awaitExit() == 0, "git, and a clone whose history has " + commit);
             }
             Path draft = Files.createTempDirectory(Files.createDirectories(home.getParent()), "unpacking-");
             require(List.of("tar", "xf", sources, "-C", draft.toString()));

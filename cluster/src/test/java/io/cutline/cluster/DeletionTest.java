@@ -104,6 +104,7 @@ class DeletionTest {
             cluster.admin().acceptDataLoss("forced").join();
             throughout().until(() -> cluster.state().deletions().keySet().equals(Set.of("forgotten")));
 
+            eventually().until(() -> !cluster.state().isUp(name(3)));
             cluster.admin().forgetNode(name(3)).join();
             cluster.awaitGreen();
             cluster.createIndex("forgotten", 1, 2);

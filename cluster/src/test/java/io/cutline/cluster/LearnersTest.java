@@ -130,7 +130,8 @@ class LearnersTest {
             cluster.write("a", 20);
             assertThat(cluster.awaitHealth(Health.Status.YELLOW).status()).isEqualTo(Health.Status.YELLOW);
             cluster.start(learners).awaitGreen();
-            assertThat(readable(cluster, learners[0])).contains(40L);
+            assertThat(eventually().until(() -> readable(cluster, learners[0]), Optional::isPresent))
+                    .contains(40L);
 
             cluster.crash(voters[1], voters[2]);
             eventually()

@@ -149,8 +149,14 @@ final class TestCluster implements AutoCloseable {
         return any().admin();
     }
 
+    /** As the first node that has any sees it: one that has just started knows nothing yet. */
     ClusterState state() {
-        return any().catalog().state();
+        return running.keySet().stream()
+                .sorted()
+                .map(node -> node(node).catalog().state())
+                .filter(state -> state.version() > 0)
+                .findFirst()
+                .orElse(ClusterState.EMPTY);
     }
 
     List<GroupInfo> groups(String index) {

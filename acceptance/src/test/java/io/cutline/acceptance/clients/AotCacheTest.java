@@ -1,7 +1,7 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutline.harness.local.LocalCluster;
 import java.io.IOException;
@@ -25,7 +25,7 @@ class AotCacheTest {
 
     @Test
     void aBuildMakesTheCacheAndANodeUsesItUnlessItIsDamaged() throws IOException {
-        assumeTrue(Runtime.getRuntime().availableProcessors() >= 4, "training needs four cores");
+        needs(Runtime.getRuntime().availableProcessors() >= 4, "four cores, for training");
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
             Program.run(Map.of(), "sh", "-c", COPY, Program.HOME.toString(), home.toString())
                     .require();

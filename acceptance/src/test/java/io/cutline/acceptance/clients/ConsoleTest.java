@@ -1,5 +1,6 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.harness.local.LocalCluster;
@@ -34,8 +35,8 @@ class ConsoleTest {
         String browser = Program.run(Map.of(), "sh", "-c", "command -v chromium")
                 .output()
                 .strip();
-        Program.needs(!browser.isEmpty() && Program.isInstalled("node"), "Chromium or Node.js");
-        Program.needs(Files.exists(FOLDER.resolve("node_modules/playwright-core")), "Playwright");
+        needs(!browser.isEmpty() && Program.isInstalled("node"), "Chromium or Node.js");
+        needs(Files.exists(FOLDER.resolve("node_modules/playwright-core")), "Playwright");
         try (LocalCluster cluster = LocalCluster.ofNodes(3).heap("768m").start()) {
             load(cluster.rest(0));
             cluster.awaitGreen();

@@ -1,7 +1,6 @@
 package io.cutline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,11 +22,6 @@ record Program(int exitCode, String output) {
 
     static boolean isInstalled(String name) throws IOException {
         return run(Map.of(), "sh", "-c", "command -v " + name).exitCode() == 0;
-    }
-
-    /** Skips the test without its client, except in CI, where it goes on and fails. */
-    static void needs(boolean installed, String client) {
-        assumeTrue(installed || "true".equals(System.getenv("CI")), client + " is not installed; .ci/run installs it");
     }
 
     /** The output of a run that had to succeed. */

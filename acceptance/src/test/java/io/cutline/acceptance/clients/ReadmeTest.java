@@ -1,7 +1,7 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,8 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class ReadmeTest {
     @Test
     void theExampleWithYourOwnDataWorks(@TempDir Path folder) throws IOException {
-        assumeTrue(Program.isInstalled("psql") && Program.isInstalled("curl"), "needs psql and curl");
-        assumeTrue(IntStream.of(5440, 9240, 9440).allMatch(ReadmeTest::isFree), "a cluster has the default ports");
+        needs(Program.isInstalled("psql") && Program.isInstalled("curl"), "psql and curl");
+        needs(IntStream.of(5440, 9240, 9440).allMatch(ReadmeTest::isFree), "the default ports to be free");
         Matcher example = Pattern.compile("(?s)## With your own data.*?```sh\n(.*?)```")
                 .matcher(Files.readString(Program.HOME.resolve("README.md")));
         assertThat(example.find()).isTrue();

@@ -1,10 +1,10 @@
 package io.cutline.acceptance.clients;
 
+import static io.cutline.acceptance.Needs.needs;
 import static io.cutline.acceptance.clients.SecuredCluster.SECRET;
 import static io.cutline.acceptance.clients.SecuredCluster.cutline;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient;
@@ -65,7 +65,7 @@ class SecurityTest {
         for (Login wrong : wrongLogins()) {
             assertThat(cluster.send(wrong, "GET /", "").status()).isEqualTo(401);
         }
-        assumeTrue(Program.isInstalled("curl"));
+        needs(Program.isInstalled("curl"), "curl");
         assertThat(curl("/payroll/_doc/1")).contains(" 401 ", "Basic realm").doesNotContain(SECRET);
         assertThat(curl("/payroll/_doc/1", "-H", "Authorization: " + admin.authorization()))
                 .contains(SECRET);
@@ -95,7 +95,7 @@ class SecurityTest {
 
     @Test
     void psqlNeedsTlsAndTheRightPassword() throws IOException {
-        assumeTrue(Program.isInstalled("psql"));
+        needs(Program.isInstalled("psql"), "psql");
         assertThat(psql(admin.password(), "sslmode=verify-full channel_binding=require")
                         .require())
                 .contains(SECRET);

@@ -1,9 +1,9 @@
 package io.cutline.acceptance.upkeep;
 
+import static io.cutline.acceptance.Needs.needs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.harness.local.Links;
@@ -102,7 +102,7 @@ class DeletedIndexTest {
     }
 
     private Rig rig() {
-        assumeTrue(Rig.Part.LINKS.available(), "needs " + Rig.Part.LINKS.needs());
+        needs(Rig.Part.LINKS.available(), Rig.Part.LINKS.needs());
         Rig rig = new Rig(new Rig.Settings(
                 NODES, dir, Optional.empty(), "512m", Optional.empty(), Map.of(), Set.of(Rig.Part.LINKS)));
         rig.cluster().awaitGreen();

@@ -47,19 +47,16 @@ class ReplicasTest {
             }
             assertThat(rest.get("/things/_settings").body()).contains("\"number_of_replicas\":\"4\"");
 
-            List<Integer> learners = nodes(rest, true);
+            // One listing, in which every replica has answered and is level with the others.
+            List<JsonNode> settled =
+                    await().atMost(Duration.ofMinutes(1)).until(() -> replicas(rest), ReplicasTest::areLevel);
+            List<Integer> learners = nodes(settled, true);
             assertThat(learners).hasSize(2);
             RestClient learner = cluster.rest(learners.getFirst());
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> replicas(rest).stream()
-                                    .mapToLong(replica -> replica.path("docs").asLong())
-                                    .distinct()
-                                    .count()
-                            == 1);
             assertThat(learner.post("/_sql", COUNT).require().at("/rows/0/0").asLong())
                     .isEqualTo(documents);
             // The cut and the lease outlast the voters by some seconds.
-            nodes(rest, false).forEach(cluster::kill);
+            nodes(settled, false).forEach(cluster::kill);
             assertThat(learner.post("/_sql", COUNT.replace("latest", "refresh"))
                             .require()
                             .at("/rows/0/0")
@@ -68,8 +65,18 @@ class ReplicasTest {
         }
     }
 
-    private static List<Integer> nodes(RestClient rest, boolean learners) {
-        return replicas(rest).stream()
+    private static boolean areLevel(List<JsonNode> replicas) {
+        return replicas.stream()
+                        .allMatch(replica -> replica.path("state").asText().equals("STARTED"))
+                && replicas.stream()
+                                .map(replica -> replica.path("docs"))
+                                .distinct()
+                                .count()
+                        == 1;
+    }
+
+    private static List<Integer> nodes(List<JsonNode> replicas, boolean learners) {
+        return replicas.stream()
                 .filter(replica -> replica.path("learner").asBoolean() == learners)
                 .map(replica -> Integer.parseInt(replica.path("node").asText().substring(1)))
                 .toList();

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,6 +53,20 @@ class MetadataMachineTest {
         assertThat(rebuilt.state()).isEqualTo(machine.state());
         assertThat(rebuilt.state().version()).isEqualTo(4);
         assertThat(rebuilt.metadataBlob()).containsExactly(1);
+    }
+
+    @Test
+    void postsLeaveTheStateAloneAlsoAcrossACheckpoint() throws IOException {
+        AtomicInteger changes = new AtomicInteger();
+        MetadataMachine machine = new MetadataMachine(folder, changes::incrementAndGet);
+        apply(machine, create("a", Mapping.EMPTY));
+        ClusterState before = machine.state();
+        for (int i = 0; i < 600; i++) {
+            apply(machine, new MetadataMachine.Post(new byte[2000]));
+        }
+        assertThat(machine.state()).isEqualTo(before);
+        assertThat(changes).hasValue(1);
+        assertThat(new MetadataMachine(folder, () -> {}).state()).isEqualTo(before);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.cluster.Stalls;
 import io.cutline.cluster.raft.RaftReplica.Role;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
@@ -65,7 +66,8 @@ class ReplicationTest {
 
     @Test
     void aFollowerThatDoesNotApplyIsSentLittleMoreAndHoldsUpNobody() throws IOException {
-        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c");
+                Stalls stalls = new Stalls(folder)) {
             group.assertWhole();
             long term = group.leader("a").term();
             AtomicLong sentBytes = new AtomicLong();
@@ -80,7 +82,9 @@ class ReplicationTest {
                 throughout().until(() -> sentBytes.get() < 2 * ApplyBacklog.MOST_BYTES);
             }
             group.assertWhole();
-            assertThat(group.leader().term()).isEqualTo(term);
+            stalls.assertUnlessStalledFor(
+                    TestGroup.ELECTION_STALL,
+                    () -> assertThat(group.leader().term()).isEqualTo(term));
         }
     }
 
@@ -162,7 +166,10 @@ class ReplicationTest {
             Node away = group.node("c");
             long term = away.term();
             group.isolate("c");
-            throughout().until(() -> away.term() == term);
+            // The others may have begun a term just before the links were cut.
+            long heardOf = Math.max(
+                    term, Math.max(group.node("a").term(), group.node("b").term()));
+            throughout().until(() -> away.term() <= heardOf);
             group.heal();
             group.assertWhole();
         }

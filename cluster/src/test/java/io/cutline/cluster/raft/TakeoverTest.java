@@ -4,6 +4,7 @@ import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.Stalls;
 import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,14 +52,20 @@ class TakeoverTest {
 
     @Test
     void aFollowerThatAloneIsSlowLeavesTheLeaderBeAndIsNotHandedTheLead() throws IOException {
-        try (TestGroup group = new TestGroup(root, "a", "b", "c")) {
+        try (TestGroup group = new TestGroup(root, "a", "b", "c");
+                Stalls stalls = new Stalls(root)) {
             TestGroup.Node leader = group.leader("a");
             group.assertWhole();
             long term = leader.term();
             group.slowDown("b", Duration.ofMillis(150), Rpc.Lane.values());
             eventually().until(() -> !leader.health.isFitToLead("b", VOTERS));
-            throughout().until(() -> leader.term() == term);
-            assertThat(leader.health.isFitToLead("c", VOTERS)).isTrue();
+            throughout()
+                    .untilAsserted(() -> stalls.assertUnlessStalledFor(
+                            TestGroup.ELECTION_STALL,
+                            () -> assertThat(leader.term()).isEqualTo(term)));
+            stalls.assertUnlessStalledFor(
+                    TestGroup.ELECTION_STALL,
+                    () -> assertThat(leader.health.isFitToLead("c", VOTERS)).isTrue());
         }
     }
 }

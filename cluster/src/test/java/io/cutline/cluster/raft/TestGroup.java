@@ -42,6 +42,9 @@ import org.awaitility.core.ConditionFactory;
 final class TestGroup implements AutoCloseable {
     static final RaftSettings SETTINGS = new RaftSettings(Duration.ofMillis(500), 16 << 10, 1);
 
+    /** A stall of the machine that, on top of the time between heartbeats, may rightly start an election. */
+    static final Duration ELECTION_STALL = Duration.ofMillis(250);
+
     private final UUID id = UUID.randomUUID();
     private final Path root;
     private final RaftSettings settings;

@@ -25,7 +25,6 @@ import io.cutline.harness.workload.Write;
 import io.cutline.harness.workload.WriteMix;
 import io.cutline.tools.client.Cut;
 import io.cutline.tools.client.Router;
-import io.cutline.tools.util.Threads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -89,31 +88,35 @@ final class Harborline {
                 bulk -> notebook.add(new Event.Bulk(span(bulk), bulk.acknowledged(), bulk.ok())));
     }
 
-    void join(RandomGenerator random) {
-        switch (load.cache) {
-            case OFF -> join(false, 1, random);
-            case ON -> join(true, 1, random);
+    /** The clients that offer the joins. They connect now, since the first fault may come as soon as they run. */
+    List<Runnable> analysts(RandomGenerator random) {
+        return switch (load.cache) {
+            case OFF -> List.of(analysts(false, 1, random));
+            case ON -> List.of(analysts(true, 1, random));
             case BOTH -> {
                 RandomGenerator other = new SplittableRandom(random.nextLong());
-                Threads.runAll(List.of(() -> join(false, 2, random), () -> join(true, 2, other)));
+                yield List.of(analysts(false, 2, random), analysts(true, 2, other));
             }
-        }
+        };
     }
 
-    /** Offers one of some equal parts of the joins. */
-    private void join(boolean cache, int parts, RandomGenerator random) {
+    /** For one of some equal parts of the joins. */
+    private Runnable analysts(boolean cache, int parts, RandomGenerator random) {
         QueryMix mix = cache ? new QueryMix(data).repeating(load.pool, random) : new QueryMix(data);
         Consumer<Sample.Join> note = join ->
                 notebook.add(new Event.Join(span(join), join.cutAgeMillis(), Optional.ofNullable(join.error())));
-        try (var queries =
-                new QueryLoad(router, new QueryLoad.Settings(Math.ceilDiv(load.connections, parts), cache, false))) {
-            queries.run(
-                    notebook.clock(),
-                    Rate.of(load.joinRate / parts),
-                    mix,
-                    random,
-                    new QueryLoad.Listener(note, answers::add));
-        }
+        var queries =
+                new QueryLoad(router, new QueryLoad.Settings(Math.ceilDiv(load.connections, parts), cache, false));
+        return () -> {
+            try (queries) {
+                queries.run(
+                        notebook.clock(),
+                        Rate.of(load.joinRate / parts),
+                        mix,
+                        random,
+                        new QueryLoad.Listener(note, answers::add));
+            }
+        };
     }
 
     /** Reads every document, once the load has ended. */
@@ -135,6 +138,7 @@ final class Harborline {
     private void readAll(int node, Consumer<Contents> reader) throws SQLException {
         try (Connection connection = router.node(node).connect();
                 Statement statement = connection.createStatement()) {
+            connection.setNetworkTimeout(Runnable::run, (int) QueryLoad.SILENCE_LIMIT.toMillis());
             statement.execute("SET cutline.freshness = 'latest'; SET cutline.cache = off");
             statement.setFetchSize(FETCH_ROWS);
             connection.setAutoCommit(false);

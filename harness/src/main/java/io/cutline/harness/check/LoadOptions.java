@@ -69,6 +69,6 @@ final class LoadOptions {
 
     @Option(
             names = "--no-timing",
-            description = "Leaves promises 4 and 6 and the times in 9 unjudged, for a machine that is slow or busy.")
+            description = "Leaves the times in promises 4, 6 and 9 unjudged, for a machine that is slow or busy.")
     boolean noTiming;
 }

@@ -85,7 +85,7 @@ final class Run {
         List<Runnable> clients =
                 new ArrayList<>(probes.clients(seeds, load.cache != LoadOptions.Cache.OFF, load.extras));
         clients.add(() -> harborline.write(forWrites));
-        clients.add(() -> harborline.join(forJoins));
+        clients.addAll(harborline.analysts(forJoins));
         notebook.begin();
         return Threads.start(() -> Threads.runAll(clients));
     }

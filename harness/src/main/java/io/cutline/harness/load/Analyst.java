@@ -52,6 +52,7 @@ final class Analyst {
         node = chosen;
         var properties = new Properties();
         properties.setProperty("loginTimeout", "30");
+        properties.setProperty("socketTimeout", String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds()));
         try {
             connection = DriverManager.getConnection(router.node(node).jdbcUrl(), properties);
             try (Statement statement = connection.createStatement()) {

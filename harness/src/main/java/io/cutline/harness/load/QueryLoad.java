@@ -22,6 +22,9 @@ import java.util.stream.IntStream;
 
 /** Offers queries in an open loop. Each goes to the connection that has been idle longest, or waits for one. */
 public final class QueryLoad implements AutoCloseable {
+    /** Longer than {@code statement_timeout}, so a node that is silent for this long has lost the query, which then counts as failed. */
+    public static final Duration SILENCE_LIMIT = Duration.ofSeconds(330);
+
     private static final int MOST_WAITING = 100_000;
     private static final int CONNECTING_THREADS = 16;
     /** How long after the end of a run its queries may still be answered. */

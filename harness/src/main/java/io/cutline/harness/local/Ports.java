@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Finds unused ranges of ports, below those that the system hands to outgoing connections. */
-final class Ports {
+public final class Ports {
     private static final int LOWEST = 20_000;
     private static final int EPHEMERAL = 32_768;
     private static final int ATTEMPTS = 200;
@@ -21,7 +21,7 @@ final class Ports {
     private Ports() {}
 
     /** The first of {@code count} free ports. */
-    static int freeRange(int count) {
+    public static int freeRange(int count) {
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             int block = LOWEST + BLOCK * ThreadLocalRandom.current().nextInt((EPHEMERAL - LOWEST - count) / BLOCK);
             if (IntStream.rangeClosed(block + 1, block + count).allMatch(Ports::isFree) && claim(block)) {

@@ -23,6 +23,7 @@ import java.util.Optional;
 final class Model {
     static final ObjectMapper JSON = new ObjectMapper();
     private static final long TOMBSTONE_MILLIS = Duration.ofMinutes(11).toMillis();
+    private static final long STEP_MILLIS = 20_000;
 
     /** {@code source} is null for a delete. */
     private record State(String id, Version version, ObjectNode source, long timeMillis) {}
@@ -31,6 +32,10 @@ final class Model {
     private final Map<String, State> newest = new HashMap<>();
     private final int shard;
     private long clockMillis;
+    private long wallMillis;
+
+    /** How far the wall clock has gone back, and not yet come forward again. */
+    private long behindMillis;
 
     Model(int shard) {
         this.shard = shard;
@@ -55,12 +60,20 @@ final class Model {
 
     /** A failure comes without its reason. */
     List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
-        clockMillis = Math.max(clockMillis, stamp.timeMillis());
+        tick(stamp.timeMillis());
         List<WriteResult> results = new ArrayList<>();
         for (Write write : writes) {
             results.add(apply(write, stamp.term(), mapping));
         }
         return results;
+    }
+
+    /** The wall clock's steps count up to a limit, and one back has to be made good before time goes on. */
+    private void tick(long nextWallMillis) {
+        long gain = nextWallMillis - wallMillis - behindMillis;
+        wallMillis = nextWallMillis;
+        clockMillis += Math.clamp(gain, 0, STEP_MILLIS);
+        behindMillis = Math.clamp(-gain, 0, STEP_MILLIS);
     }
 
     /** Each visible document's columns, in sequence order. */

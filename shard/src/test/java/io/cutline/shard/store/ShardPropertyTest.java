@@ -117,8 +117,8 @@ class ShardPropertyTest {
     }
 
     private void append() throws IOException {
-        wallMillis += random.nextInt(10_000, 15_000);
-        Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis - random.nextInt(5_000));
+        wallMillis += random.nextInt(-30_000, 60_000);
+        Shard.Stamp stamp = new Shard.Stamp(2L * log.size(), 1 + log.size() / 40, wallMillis);
         int fields = Math.min(Draws.MAPPING.fields().size(), log.size() / entriesPerField);
         Mapping mapping = new Mapping(Draws.MAPPING.fields().subList(0, fields));
         List<Write> writes = Stream.generate(() -> draws.write(model))

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 public final class Judge {
     private Judge() {}
 
-    /** @param timing whether the machines were fast enough for promises 4 and 6, and the times in 9, to apply */
+    /** @param timing whether the machines were fast enough for the times in promises 4, 6 and 9 to apply */
     public static Findings of(List<Event> record, boolean timing) {
         var events = new Events(record);
         var ledger = new Ledger(events);
@@ -20,6 +20,7 @@ public final class Judge {
         new DocumentRules(events, ledger, findings).judge();
         timelines.judgeNumbers(findings);
         new CutRules(events, ledger, timelines, findings).judge();
+        new FailureRules(events, findings).judge();
         if (timing) {
             new TimingRules(events, findings).judge();
             new OverloadRules(events, findings).judge();

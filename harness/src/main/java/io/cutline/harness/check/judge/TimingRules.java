@@ -7,13 +7,12 @@ import io.cutline.harness.check.seen.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Promises 4 and 6, and the speed in 8, which hold only while the load is within the cluster's capacity. */
+/** Promise 4, and the times in 6 and 8, which hold only while the load is within the cluster's capacity. */
 record TimingRules(Events events, Findings findings) {
     private static final long FRESH_MILLIS = 1_500;
     private static final long RESUME_MILLIS = 5_000;
@@ -41,7 +40,6 @@ record TimingRules(Events events, Findings findings) {
                 .collect(Collectors.groupingBy(
                         read -> read.cut().indices().toString(), TreeMap::new, Collectors.toList()))
                 .forEach((indices, reads) -> freshness(indices, ages(reads.stream())));
-        failures();
         events.all(Event.WriteTimes.class).forEach(this::independence);
         events.all(Event.LostShardQuery.class)
                 .forEach(query -> findings.check(
@@ -113,22 +111,6 @@ record TimingRules(Events events, Findings findings) {
                 .limit(Math.ceilDiv(spans.size() * percent, 100))
                 .max()
                 .orElse(0);
-    }
-
-    private void failures() {
-        events.all(Event.Read.class).forEach(read -> query(read.span(), Optional.empty()));
-        events.all(Event.FailedRead.class)
-                .forEach(read -> query(read.span(), Optional.of(read.mode() + " probe: " + read.error())));
-        events.all(Event.Join.class).forEach(join -> query(join.span(), join.error()));
-    }
-
-    private void query(Span span, Optional<String> error) {
-        if (!events.isExcused(span)) {
-            findings.check(
-                    Promise.AVAILABLE,
-                    "queries to sound nodes",
-                    error.map(text -> text + " (" + events.describe(span) + ")"));
-        }
     }
 
     /**

@@ -224,6 +224,15 @@ class JudgeTest {
         assertThat(findings.broken()).as("%s%n%s", story, findings).contains(promise);
     }
 
+    @Test
+    void aFailedQueryIsCaughtAlsoWhereTimesAreNotJudged() {
+        var failed = new Event.Join(span(12_000), 0, Optional.of("no"));
+        assertThat(Judge.of(HONEST, false).broken()).isEmpty();
+        assertThat(Judge.of(Stream.concat(HONEST.stream(), Stream.of(failed)).toList(), false)
+                        .broken())
+                .containsExactly(Promise.AVAILABLE);
+    }
+
     private static Arguments lie(Promise promise, String story, Event... events) {
         return arguments(promise, story, List.of(events));
     }
