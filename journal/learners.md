@@ -43,11 +43,11 @@ two, and the planner never gives it up. It has no reason to: if either node fail
 without replicas could never gain any. Now a disk from that moment could return to a group of three, and answer with a fraction of the writes. The last voter therefore marks its folder
 before it removes the other. This was found by reading what the simulation assumes, and its test builds that disk by hand.
 
-**An empty voter** may start only beside an intact peer, and a learner does not count as one. Otherwise three wiped voters would elect one of themselves, and overrule the learners
+**An empty voter** may start only beside a leader or enough intact voters, and a learner does not count as one. Otherwise three wiped voters would elect one of themselves, and overrule the learners
 that have the data. The index stays red, and `accept-data-loss` goes on with the learners.
 
-**Two lost disks** are beyond the promises, and the group goes on from the third, which may lag. A learner may then have applied entries that no voter has. It has applied past any
-marker, so the gate would trust it. It now sets its files aside when a current leader's log contradicts a committed entry of its own. Until the first append it may still answer from them.
+**Two lost disks** are beyond the promises. If they are empty, the group [waits for an operator](bug-08a-two-lost-disks.md). If they are old it goes on, and a learner may then have applied entries that no voter has. It has applied past any
+marker, so the gate would trust it. It now closes, and keeps its files, when a current leader's log contradicts a committed entry of its own. Until the first append it may still answer from them.
 
 **A former voter** may have stood in a later term than the group has reached, and Ratis would refuse every leader before that term. A leader that a learner refuses resigns, as it would
 for a voter. This is the one way in which a learner can cost the voters anything.

@@ -41,7 +41,7 @@ Later still it was cut into [sets of three](replica-sets.md).
 
 ## When a copy may start empty
 
-A copy of a group that has ever had a leader starts empty only if some peer reports an intact copy. That one rule covers
+A copy of a group that has ever had a leader starts empty only if a peer leads, or [at least half the voters report intact copies](bug-08a-two-lost-disks.md). That one rule covers
 a wiped disk, a damaged copy and a new node, for data and metadata alike. An only copy that is lost or damaged leaves
 its index red, with the reason in the health's `problems`, until its files come back or an operator accepts the loss.
 With the rule taken out, `RecoveryTest` finds a damaged only copy replaced by an empty one, and no problem reported.
@@ -89,7 +89,6 @@ again killed nodes in the middle of moves. It ended right at 151,000, with no re
 
 - A copy that keeps failing on a node that is up, as on a disk that stays full, is not moved elsewhere. Drain the node.
 - The time that a node has been away starts again when the metadata's leader changes.
-- Two of three disks wiped at once are rebuilt from the third, which may lack the newest writes. The epoch does not rise.
 
 ## Hand-overs at bad moments
 

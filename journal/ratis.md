@@ -40,11 +40,9 @@ leader is dropped alike on every copy. The buffer is 258 KB.
 ## Files
 Ratis syncs the contents of its files but not their names, so we sync the folder whenever the set of log files has changed,
 before the entries in a new file are acknowledged. Every file is checked before Ratis opens it. A flaw in the last file is
-cut off. It cannot be told from a torn tail, since unsynced pages reach the disk in any order, and it need not be: the cut
-makes an older disk, and every copy starts under that suspicion. A group of one voter has nobody to fetch the rest from,
-and there a flaw in the last file loses the entries after it, with a warning in the log. A flaw elsewhere is corruption.
-Ratis's two small files have no checksum. We remake the voters from a checked file of our own. In the vote we notice only
-damage that stops it parsing, and the doubtful-copy rule covers a vote that is lost.
+cut off as a torn tail, unless [it lies among committed entries](bug-05-flaw-in-the-last-log-file.md). That, and a flaw elsewhere, is corruption.
+Ratis's two small files have no checksum. We remake the voters from a checked file of our own. A vote that does not parse is
+[made afresh](bug-01-full-disks.md), and the doubtful-copy rule covers its loss.
 
 Ratis's shutdown can spin if the state machine throws during it, and after a failed sync it leaves all but the last entry
 of the batch waiting. So the machine's errors never reach Ratis, and we do not wait on an append once the copy has failed.

@@ -13,6 +13,7 @@ import io.cutline.cluster.state.IndexInfo;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -33,12 +34,15 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
         roster.map(Roster::group)
                 .or(() -> Optional.of(state.metadata()))
                 .filter(group -> group.hosts().contains(self))
-                .ifPresent(group -> replicas.put(group.id(), new ReplicaAssignment(group, metadata::open)));
+                .ifPresent(group ->
+                        replicas.put(group.id(), new ReplicaAssignment(group, OptionalInt.empty(), metadata::open)));
         if (joined) {
             for (IndexInfo index : state.indices().values()) {
                 ReplicaAssignment.Opener opener =
                         (folder, group, onFailure) -> data.open(index, group, folder, onFailure);
-                index.groupsOn(self).forEach(group -> replicas.put(group.id(), new ReplicaAssignment(group, opener)));
+                OptionalInt epoch = OptionalInt.of(index.epoch());
+                index.groupsOn(self)
+                        .forEach(group -> replicas.put(group.id(), new ReplicaAssignment(group, epoch, opener)));
             }
         }
         Set<UUID> deleted = state.deletions().values().stream()

@@ -17,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -209,25 +211,77 @@ class LearnersTest {
         }
     }
 
-    /** More disks are lost than is promised for, and the group goes on without noticing. */
+    /** Leaves the first voter with 20 writes and the learners with 60, and all the voters down. */
+    private static void outrunFirstVoterAndCrashAll(TestCluster cluster, GroupInfo group) {
+        int[] voters = numbers(group.members());
+        IndexInfo index = cluster.state().requireIndex("a");
+        cluster.crash(voters[0]);
+        // More entries than a later leader's own, which it may write in the same term.
+        for (int entry = 0; entry < 20; entry++) {
+            cluster.write("a", 2);
+        }
+        for (int learner : numbers(group.learners().members())) {
+            eventually().until(() -> readable(cluster, index, learner).equals(Optional.of(60L)));
+        }
+        cluster.crash(voters[1], voters[2]);
+    }
+
+    private static Callable<Boolean> complains(TestCluster cluster, Health.Status status, String problem) {
+        return () -> {
+            Health health = cluster.admin().health().join();
+            return health.status() == status
+                    && health.problems().stream()
+                                    .filter(text -> text.contains(problem))
+                                    .count()
+                            == 2;
+        };
+    }
+
     @Test
-    void aLearnerThatHasWritesWhichTheVotersLostIsRebuilt() throws IOException {
+    void aGroupThatLostTwoDisksWaitsForTheOperatorAndGoesOnFromItsLearners() throws IOException {
         try (TestCluster cluster = withTwoLearners()) {
             GroupInfo group = group(cluster);
             int[] voters = numbers(group.members());
-            cluster.crash(voters[0]);
-            cluster.write("a", 20);
-            cluster.write("a", 20);
-            for (int learner : numbers(group.learners().members())) {
-                eventually().until(() -> readable(cluster, learner).equals(Optional.of(60L)));
-            }
-            cluster.crash(voters[1], voters[2]);
+            outrunFirstVoterAndCrashAll(cluster, group);
             IOUtils.rm(cluster.folder(voters[1], group), cluster.folder(voters[2], group));
-            cluster.start(voters).awaitGreen();
+            cluster.start(voters);
+            eventually().until(complains(cluster, Health.Status.RED, "sure to have every write"));
+            throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
 
+            cluster.admin().acceptDataLoss("a").join();
+            awaitReplicas(cluster, 3, 2);
+        }
+    }
+
+    /** Old disks say nothing of what they lack, so the voters go on. */
+    @Test
+    void aLearnerKeepsWritesWhichTheVotersLostUntilTheLossIsAccepted() throws IOException {
+        try (TestCluster cluster = withTwoLearners()) {
+            GroupInfo group = group(cluster);
+            int[] voters = numbers(group.members());
+            int[] learners = numbers(group.learners().members());
+            cluster.crash(voters[1], voters[2]);
+            Map<Integer, Path> oldDisks =
+                    Map.of(voters[1], cluster.copyDisk(voters[1]), voters[2], cluster.copyDisk(voters[2]));
+            cluster.start(voters[1], voters[2]).awaitGreen();
+            outrunFirstVoterAndCrashAll(cluster, group);
+            cluster.crash(learners[0]);
+            for (Map.Entry<Integer, Path> old : oldDisks.entrySet()) {
+                Path replica = cluster.folder(old.getKey(), group);
+                IOUtils.rm(replica);
+                Files.move(old.getValue().resolve(cluster.disk(old.getKey()).relativize(replica)), replica);
+            }
+            Path witness = Files.createFile(cluster.folder(learners[0], group).resolve("witness"));
+            cluster.start(voters).start(learners[0]);
+            eventually().until(complains(cluster, Health.Status.YELLOW, "holds writes that its group has lost"));
+            throughout().until(() -> Files.exists(witness));
+
+            cluster.admin().acceptDataLoss("a").join();
+            cluster.awaitGreen();
             cluster.assertEveryReplicaHas("a", 20);
-            assertThat(IntStream.range(0, 5).mapToObj(node -> readable(cluster, node)))
-                    .containsOnly(Optional.of(20L));
+            eventually()
+                    .untilAsserted(() -> assertThat(IntStream.range(0, 5).mapToObj(node -> readable(cluster, node)))
+                            .containsOnly(Optional.of(20L)));
         }
     }
 }

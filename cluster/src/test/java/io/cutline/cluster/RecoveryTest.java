@@ -136,7 +136,7 @@ class RecoveryTest {
 
     @Test
     @Execution(CONCURRENT)
-    void aDamagedReplicaThatGivesWayToALaggingOneWaitsForTheThird() throws IOException {
+    void aDamagedReplicaDoesNotGiveWayToALaggingOneAndWaitsForTheThird() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 5).start(0, 1, 2, 3, 4)) {
             cluster.awaitGreen();
             cluster.createIndex("a", 1, 2);
@@ -154,10 +154,38 @@ class RecoveryTest {
             Path witness = Files.createFile(cluster.folder(damaged, group).resolve("witness"));
             flipAByte(largestShardFile(cluster.folder(damaged, group)));
             cluster.start(lagging);
-            eventually().until(() -> Files.notExists(witness));
+            awaitRed(cluster, "CorruptReplicaException");
             throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
+            assertThat(witness).exists();
 
             cluster.start(away).awaitGreen();
+            assertThat(witness).doesNotExist();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void twoDamagedReplicasAreNotRebuiltFromALaggingThird() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            GroupInfo group = cluster.groups("a").getFirst();
+            cluster.write("a", 100);
+            cluster.assertNothingLost("a");
+            cluster.stop(2);
+            cluster.write("a", 100);
+            cluster.crash(0, 1);
+
+            Path mended = cluster.folder(0, group).resolve("log/voters");
+            flipAByte(mended);
+            flipAByte(cluster.folder(1, group).resolve("log/voters"));
+            cluster.start(0, 1, 2);
+            awaitRed(cluster, "CorruptReplicaException");
+            throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
+
+            flipAByte(mended);
+            cluster.awaitGreen();
             cluster.assertNothingLost("a");
         }
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** {@code -javaagent:cutline-planted.jar=NAME}. A bug that cannot be planted keeps the JVM from starting. */
 public final class Agent {
@@ -31,9 +32,11 @@ public final class Agent {
     }
 
     /** The classes that these stand-ins change, as they are afterwards. */
-    static List<ClassDefinition> plant(Class<?> standIns) throws IOException {
+    static List<ClassDefinition> plant(List<Class<?>> standIns) throws IOException {
         Map<Class<?>, byte[]> changed = new LinkedHashMap<>();
-        for (Method standIn : standIns.getDeclaredMethods()) {
+        for (Method standIn : standIns.stream()
+                .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+                .toList()) {
             if (standIn.isAnnotationPresent(StandIn.class)) {
                 for (Class<?> caller : standIn.getAnnotation(StandIn.class).in()) {
                     redirectInNest(caller, standIn, changed);

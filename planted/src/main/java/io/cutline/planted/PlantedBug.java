@@ -3,6 +3,7 @@ package io.cutline.planted;
 import io.cutline.cluster.data.ApplyResentWrites;
 import io.cutline.cluster.data.SkipLogOnStart;
 import io.cutline.cluster.raft.TrustAnyDisk;
+import io.cutline.cluster.recovery.JoinAnyPeer;
 import io.cutline.cut.LatestDoesNotWait;
 import io.cutline.cut.NewestReaders;
 import io.cutline.cut.RareCuts;
@@ -12,13 +13,14 @@ import io.cutline.exec.task.RewindTooFar;
 import io.cutline.server.rest.WriteAsksEveryGroup;
 import io.cutline.view.ReuseUnpatched;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 
-/** The bugs that can be planted in a node. Each is a class of {@link StandIn}s, in the package of the code that it breaks. */
+/** The bugs that can be planted in a node. Each has a class of {@link StandIn}s in each package that it breaks. */
 public enum PlantedBug {
     NEWEST_READERS(NewestReaders.class),
     REWIND_TOO_FAR(RewindTooFar.class),
-    TRUST_ANY_DISK(TrustAnyDisk.class),
+    TRUST_ANY_DISK(TrustAnyDisk.class, JoinAnyPeer.class),
     APPLY_RESENT_WRITES(ApplyResentWrites.class),
     LATEST_DOES_NOT_WAIT(LatestDoesNotWait.class),
     SHARE_HELD_CUT(ShareHeldCut.class),
@@ -28,10 +30,11 @@ public enum PlantedBug {
     NO_FAILOVER(NoFailover.class),
     WRITE_ASKS_EVERY_GROUP(WriteAsksEveryGroup.class);
 
-    final Class<?> standIns;
+    @SuppressWarnings("ImmutableEnumChecker") // It comes from List.of.
+    final List<Class<?>> standIns;
 
-    PlantedBug(Class<?> standIns) {
-        this.standIns = standIns;
+    PlantedBug(Class<?>... standIns) {
+        this.standIns = List.of(standIns);
     }
 
     /** By a name such as {@code rare-cuts}. */

@@ -16,6 +16,13 @@ public final class ReplicaFolder {
         public static final Mark ALONE = new Mark("alone");
         /** The replica was about to remove the group's other voters, so its log may already say that it is alone. */
         public static final Mark GOING_ALONE = new Mark("going-alone");
+        /** The replica holds writes that its group has lost. */
+        public static final Mark AHEAD = new Mark("ahead");
+
+        /** The replica was found to be {@link #AHEAD} in this epoch of its index. */
+        public static Mark aheadIn(int epoch) {
+            return new Mark("ahead-in-epoch-" + epoch);
+        }
 
         /** The replica was begun after the group's rescue of this number. */
         public static Mark begunAfter(int rescue) {

@@ -100,6 +100,7 @@ final class Applier extends BaseStateMachine {
             return () -> {};
         }
         try {
+            wiring.folder().commitMark().raise(entry.getIndex());
             Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
                     : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
@@ -155,7 +156,7 @@ final class Applier extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            wiring.folder().syncNewSegments();
+            wiring.folder().syncNewSegments(log.get().getFlushIndex(), index);
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);

@@ -40,7 +40,7 @@ final class Inbox {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             // Before the gate, which would trust a learner that has applied far enough, whatever it applied.
             if (run.get().isContradictedBy(request)) {
-                throw new CorruptReplicaException("this replica has applied entries that its group has lost", null);
+                throw new LostEntriesException();
             }
             Optional<RecoveryGate.Refusal> refusal = gate.admit(append.term(), append.pass());
             if (refusal.isPresent()) {

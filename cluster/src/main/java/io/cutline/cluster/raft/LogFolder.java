@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -33,8 +34,10 @@ final class LogFolder {
     private final Path configurationFile;
     private final Path votersFile;
     private final Path promiseFile;
+    private final CommitMark commitMark;
     private volatile long promisedTerm;
     private String[] syncedNames = {};
+    private long syncedIndex;
 
     LogFolder(Path root, UUID group) {
         this.root = root;
@@ -43,6 +46,7 @@ final class LogFolder {
         configurationFile = current.resolve("raft-meta.conf");
         votersFile = root.resolve("voters");
         promiseFile = root.resolve("promise");
+        commitMark = new CommitMark(root.resolve("committed"));
     }
 
     Path root() {
@@ -62,12 +66,33 @@ final class LogFolder {
         }
     }
 
-    /** Ratis syncs what is in its files, but not their names. This runs for every append, so it parses nothing. */
-    synchronized void syncNewSegments() throws IOException {
+    CommitMark commitMark() {
+        return commitMark;
+    }
+
+    /**
+     * Ratis syncs what is in its files, but not their names. This runs for every append, so it parses nothing.
+     *
+     * @param from how far the log is synced. If that has fallen, it was truncated, and a new file may have an old one's name
+     * @param to how far it is about to be
+     */
+    synchronized void syncNewSegments(long from, long to) throws IOException {
         String[] names = current.toFile().list();
-        if (names == null || !Arrays.equals(names, syncedNames)) {
+        if (names == null || from < syncedIndex || !Arrays.equals(names, syncedNames)) {
             IOUtils.fsync(current, true);
             syncedNames = names;
+        }
+        syncedIndex = to;
+    }
+
+    /**
+     * On a full disk, Ratis puts an empty file in the place of its term and vote. A replica that has just started is suspected of
+     * having forgotten both in any case, so it may go on with the term of its promise or its log. Only for such a replica.
+     */
+    void mendVote() throws IOException {
+        if ((Files.exists(voteFile) || (Files.exists(current) && !segments().isEmpty())) && term().isEmpty()) {
+            LOG.warn("Making {} afresh: it is empty, damaged or missing", voteFile);
+            writeTerm(readPromise());
         }
     }
 
@@ -76,12 +101,11 @@ final class LogFolder {
         if (!Files.exists(voteFile)) {
             format(durable);
         }
+        long term = term().orElseThrow(() -> new IOException(voteFile + " has lost its term and vote"));
         restoreConfiguration();
-        promisedTerm = CheckedFile.read(promiseFile, Long.class).orElse(0L);
-        List<Machine.Position> entries = readLog();
-        if (!entries.isEmpty() && entries.getFirst().index() > durable.index() + 1) {
-            throw corrupt("the log begins at " + entries.getFirst() + ", but the state ends at " + durable, null);
-        }
+        promisedTerm = readPromise();
+        commitMark.load();
+        List<Machine.Position> entries = readLog(durable);
         if (!entries.isEmpty() && entries.getFirst().index() <= durable.index() && !entries.contains(durable)) {
             // An installed snapshot has overtaken this log. Newest first, so that a crash here leaves the same case.
             for (LogSegment segment : segments().reversed()) {
@@ -90,16 +114,22 @@ final class LogFolder {
             entries = List.of();
         }
         long lastTerm = entries.isEmpty() ? durable.term() : entries.getLast().term();
-        if (term() < lastTerm) {
+        if (term < lastTerm) {
             writeTerm(lastTerm);
         }
         IOUtils.fsync(current, true);
+        forgetSyncedNames();
+    }
+
+    /** A run may give a new file the name of one that was deleted before it began. */
+    private synchronized void forgetSyncedNames() {
+        syncedNames = new String[0];
     }
 
     private void format(Machine.Position durable) throws IOException {
         Files.createDirectories(current);
         if (durable.index() >= 0 || !segments().isEmpty()) {
-            throw corrupt("the file with the term and the vote is missing", null);
+            throw corrupt("the file with the term and the vote is missing");
         }
         writeTerm(0);
         for (Path folder :
@@ -108,12 +138,17 @@ final class LogFolder {
         }
     }
 
-    private List<Machine.Position> readLog() throws IOException {
+    /** Changes nothing if it finds damage. */
+    private List<Machine.Position> readLog(Machine.Position durable) throws IOException {
         List<LogSegment> segments = segments();
+        if (!segments.isEmpty() && segments.getFirst().start() > durable.index() + 1) {
+            throw corrupt("the log begins at " + segments.getFirst().file() + ", but the state ends at " + durable);
+        }
         List<Machine.Position> entries = new ArrayList<>();
+        Optional<LogSegment.Contents> tail = Optional.empty();
         for (LogSegment segment : segments) {
             if (!entries.isEmpty() && segment.start() != entries.getLast().index() + 1) {
-                throw corrupt("entries are missing before " + segment.file(), null);
+                throw corrupt("entries are missing before " + segment.file());
             }
             LogSegment.Contents contents = segment.read();
             boolean whole = !contents.damaged()
@@ -121,22 +156,36 @@ final class LogFolder {
                             .equals(OptionalLong.of(
                                     segment.start() + contents.entries().size() - 1));
             if (!whole && segment.equals(segments.getLast())) {
-                trimTail(segment, contents);
+                tail = Optional.of(contents);
             } else if (!whole) {
-                throw corrupt(segment.file() + " is damaged after " + contents.bytes() + " bytes", null);
+                throw corrupt(segment.file() + " is damaged after " + contents.bytes() + " bytes");
             }
             entries.addAll(contents.entries());
+        }
+        long end = entries.isEmpty() ? durable.index() : entries.getLast().index();
+        if (Math.max(end, durable.index()) < commitMark.index()) {
+            throw corrupt("it can be read up to entry " + end + ", but was committed up to " + commitMark.index());
+        }
+        if (tail.isPresent()) {
+            trimTail(segments.getLast(), tail.get());
         }
         return entries;
     }
 
     /**
-     * Unsynced pages reach the disk in any order, so a sound entry after a flaw does not show that the flaw was ever
-     * synced. Either way, cutting here only makes this an older disk, and every replica starts under that suspicion.
+     * Unsynced pages reach the disk in any order, so past the commit mark, a sound entry after a flaw does not show that the flaw
+     * was ever synced. But a power cut sets the mark back too, so what is cut off is kept.
      */
-    private static void trimTail(LogSegment segment, LogSegment.Contents contents) throws IOException {
+    private void trimTail(LogSegment segment, LogSegment.Contents contents) throws IOException {
         if (contents.damaged()) {
-            LOG.warn("Dropping what follows byte {} of {}: it is torn or damaged", contents.bytes(), segment.file());
+            Path kept = root.resolve(
+                    "torn-after-" + (segment.start() + contents.entries().size() - 1));
+            CheckedFile.replace(kept, Files.readAllBytes(segment.file()));
+            LOG.warn(
+                    "{} is torn after byte {}, and is cut there. It is kept as {}",
+                    segment.file(),
+                    contents.bytes(),
+                    kept);
         }
         if (contents.entries().isEmpty()) {
             Files.delete(segment.file());
@@ -148,21 +197,25 @@ final class LogFolder {
         Files.move(segment.file(), segment.nameWhileOpen(), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    private long term() throws IOException {
+    /** Empty unless Ratis could read its file. */
+    private OptionalLong term() throws IOException {
         try (InputStream in = Files.newInputStream(voteFile)) {
             Properties vote = new Properties();
             vote.load(in);
-            if (!vote.containsKey("votedFor")) {
-                throw corrupt(voteFile + " names no vote", null);
-            }
-            return Long.parseLong(vote.getProperty("term"));
-        } catch (IllegalArgumentException e) {
-            throw corrupt(voteFile + " is damaged", e);
+            return vote.containsKey("votedFor")
+                    ? OptionalLong.of(Long.parseLong(vote.getProperty("term")))
+                    : OptionalLong.empty();
+        } catch (NoSuchFileException | IllegalArgumentException e) {
+            return OptionalLong.empty();
         }
     }
 
     void writeTerm(long term) throws IOException {
         CheckedFile.replace(voteFile, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.US_ASCII));
+    }
+
+    private long readPromise() throws IOException {
+        return CheckedFile.read(promiseFile, Long.class).orElse(0L);
     }
 
     long promisedTerm() {
@@ -200,7 +253,7 @@ final class LogFolder {
         }
     }
 
-    private CorruptReplicaException corrupt(String what, Throwable cause) {
-        return new CorruptReplicaException("Raft log in " + root + ": " + what, cause);
+    private CorruptReplicaException corrupt(String what) {
+        return new CorruptReplicaException("Raft log in " + root + ": " + what, null);
     }
 }

@@ -92,6 +92,7 @@ final class RatisReplica implements RaftReplica, LogView {
 
     /** The lock holds back the shutdown that an early failure would begin. */
     synchronized void start() throws IOException {
+        folder().mendVote();
         run = new RatisRun(wiring, firstMembers, -1);
         wiring.gate().reset();
         recoveryElection.start();
@@ -211,6 +212,8 @@ final class RatisReplica implements RaftReplica, LogView {
                                         .toList()))
                         .build();
                 restart(() -> {
+                    // As a promise too, so that the skip outlasts a loss of Ratis's file.
+                    folder().writePromise(Math.max(promisedTerm(), term() + TERMS_SKIPPED_BY_FORCE));
                     folder().writeTerm(term() + TERMS_SKIPPED_BY_FORCE);
                     folder().writeConfiguration(configuration);
                 });

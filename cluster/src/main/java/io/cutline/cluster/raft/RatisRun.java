@@ -192,7 +192,8 @@ final class RatisRun implements AutoCloseable {
     boolean isContradictedBy(AppendEntriesRequestProto append) {
         return append.getLeaderTerm() >= term()
                 && append.hasPreviousLog()
-                && append.getPreviousLog().getIndex() <= commitIndex()
+                && append.getPreviousLog().getIndex()
+                        <= Math.max(commitIndex(), wiring.folder().commitMark().index())
                 && append.getPreviousLog().getTerm() > last().term()
                 && !voters().all().contains(wiring.transport().self());
     }

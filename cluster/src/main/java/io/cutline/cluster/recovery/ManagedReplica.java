@@ -3,10 +3,12 @@ package io.cutline.cluster.recovery;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.raft.CorruptReplicaException;
+import io.cutline.cluster.raft.LostEntriesException;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -76,12 +78,15 @@ final class ManagedReplica {
     private void keep(ReplicaAssignment assignment) throws InterruptedException {
         long start = System.nanoTime();
         try {
-            if (prepare(assignment.group())) {
+            if (!awaitsOperator(assignment) && prepare(assignment.group())) {
                 try (OpenReplica replica = open(assignment)) {
                     open = Optional.of(replica);
                     damaged = false;
                     trouble = "";
                     tend(replica);
+                } catch (LostEntriesException e) {
+                    markAhead();
+                    throw e;
                 } finally {
                     open = Optional.empty();
                 }
@@ -101,16 +106,36 @@ final class ManagedReplica {
         }
     }
 
-    /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs a peer to learn from. */
+    private void markAhead() throws IOException {
+        if (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)
+                && assignment.epoch().isPresent()) {
+            folder.set(Mark.aheadIn(assignment.epoch().getAsInt()), true);
+        }
+        folder.set(Mark.AHEAD, true);
+    }
+
+    /** The only copy of writes that the group has lost stays as it is, closed and complained of, until that loss is accepted. */
+    private boolean awaitsOperator(ReplicaAssignment assignment) {
+        boolean waits = assignment.epoch().stream().anyMatch(epoch -> folder.has(Mark.aheadIn(epoch)))
+                && !predatesRescue(assignment.group());
+        if (waits) {
+            whole = false;
+            trouble = "it holds writes that its group has lost, and keeps them until `cutline admin accept-data-loss`";
+        }
+        return waits;
+    }
+
+    /** Makes the folder fit to be opened, or says that it is not. An empty replica of a started group needs peers to learn from. */
     private boolean prepare(GroupInfo group) throws IOException, InterruptedException {
-        boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group));
+        boolean outdated = folder.exists() && (isOutgrown(group) || predatesRescue(group) || folder.has(Mark.AHEAD));
         whole = whole && !outdated;
         if (folder.exists() && !damaged && !outdated && (whole || group.started())) {
             return true;
         }
-        if (group.started() && !hasIntactPeer(group)) {
+        if (group.started() && !peersHaveEveryWrite(group)) {
             if (!damaged) {
-                trouble = "its files are missing or out of date, and no intact replica answers";
+                trouble =
+                        "its files are missing or out of date, and no intact replica answers that is sure to have every write";
             }
             // Damaged files are tried again, in case an operator has put them right.
             return damaged && !outdated && folder.exists();
@@ -153,10 +178,18 @@ final class ManagedReplica {
                 && !folder.has(Mark.begunAfter(rescue.number()));
     }
 
-    /** Learners are not asked. If they were, voters that had all lost their disks would start empty, and elect one of themselves. */
-    private boolean hasIntactPeer(GroupInfo group) throws InterruptedException {
-        return orders.await(context.peers().askPeers(group.voterHosts(), id), group).values().stream()
-                .anyMatch(ReplicaReport::intact);
+    /**
+     * Whether the group can do without whatever this replica held. A leader has every write, and so have any two of three voters
+     * between them. One of three may have lagged, and an empty replica that joined it would make that the group's history.
+     *
+     * <p>Learners are not asked: they count in no quorum, so nothing says how far behind they are.
+     */
+    private boolean peersHaveEveryWrite(GroupInfo group) throws InterruptedException {
+        Collection<ReplicaReport> peers = orders.await(context.peers().askPeers(group.voterHosts(), id), group)
+                .values();
+        return peers.stream().anyMatch(ReplicaReport::leads)
+                || 2 * peers.stream().filter(ReplicaReport::intact).count()
+                        >= group.members().size();
     }
 
     private OpenReplica open(ReplicaAssignment assignment) throws IOException, InterruptedException {
@@ -204,9 +237,11 @@ final class ManagedReplica {
                 markWhole();
                 folder.deleteAside();
             }
-            if (damaged && hasIntactPeer(group)) {
+            if (damaged) {
                 reconfigurer.stepDown(group);
-                return;
+                if (peersHaveEveryWrite(group)) {
+                    return;
+                }
             }
             if (!retire.isDone()) {
                 reconfigurer.act(group);
@@ -224,7 +259,7 @@ final class ManagedReplica {
         whole = true;
     }
 
-    /** Slow. A damaged replica goes on serving until there is a peer to rebuild it from. */
+    /** Slow. A damaged replica goes on serving until its peers can do without it. */
     void verify() {
         open.ifPresent(replica -> {
             try {

@@ -13,12 +13,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -122,10 +127,89 @@ class DamageTest {
             group.stop("a", "b", "c");
             Path tail = group.log("a").segments().getLast().file();
             flip(tail, Files.size(tail) / 2);
+            // As after a power cut, which tears only what was not yet synced, and so was not yet marked as committed.
+            Files.write(group.log("a").root().resolve("committed"), new byte[0]);
+            byte[] torn = Files.readAllBytes(tail);
             Files.write(
                     group.log("b").segments().getLast().file(), new byte[] {100, 1, 2, 3}, StandardOpenOption.APPEND);
             group.start("a", "b", "c");
             group.assertWhole();
+            try (Stream<Path> files = Files.list(group.log("a").root())) {
+                assertThat(files.filter(file -> file.getFileName().toString().startsWith("torn")))
+                        .singleElement(InstanceOfAssertFactories.PATH)
+                        .hasBinaryContent(torn);
+            }
+        }
+    }
+
+    @Test
+    void aFlawAmongCommittedEntriesIsCorruptionAndNothingIsCutOff() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(2, 1000);
+            group.node("a").machine.commit();
+            group.write(5, 1000);
+            group.stop("a");
+            Path tail = group.log("a").segments().getLast().file();
+            byte[] sound = Files.readAllBytes(tail);
+
+            // The header, an entry that the state has, one that it lacks, and the last.
+            for (int offset : List.of(0, 500, sound.length / 2, sound.length - 1)) {
+                flip(tail, offset);
+                assertThatThrownBy(() -> group.start("a")).isInstanceOf(CorruptReplicaException.class);
+                flip(tail, offset);
+                assertThat(tail).hasBinaryContent(sound);
+            }
+            group.backUp("a");
+            Files.write(tail, Arrays.copyOf(sound, sound.length / 2));
+            assertCorrupt(group, "was committed up to");
+            Files.delete(tail);
+            assertCorrupt(group, "was committed up to");
+
+            group.start("a");
+            group.assertWhole();
+        }
+    }
+
+    /** A full disk leaves Ratis's file empty. */
+    @Test
+    void aLostTermAndVoteAreMadeAfresh() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.write(5, 1000);
+            group.assertWhole();
+            long term = group.leader().term();
+            group.stop("a", "b", "c");
+            Files.writeString(vote(group, "a"), "");
+            Files.writeString(vote(group, "b"), "term=x");
+            Files.delete(vote(group, "c"));
+            group.start("a", "b", "c");
+            group.assertWhole();
+            assertThat(group.leader().term()).isGreaterThan(term);
+        }
+    }
+
+    private static Path vote(TestGroup group, String name) throws IOException {
+        return group.log(name).segments().getFirst().file().resolveSibling("raft-meta");
+    }
+
+    @Test
+    void aFileThatReplacesATruncatedOneOfTheSameNameIsSyncedIntoItsFolder() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a");
+                Recording syncs = new Recording()) {
+            group.write(1, 10);
+            group.stop("a");
+            String current = vote(group, "a").getParent().toString();
+            LogFolder log = group.log("a");
+            log.syncNewSegments(4, 5);
+
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+            log.syncNewSegments(5, 6);
+            log.syncNewSegments(4, 7);
+            log.syncNewSegments(7, 8);
+            syncs.dump(folder.resolve("syncs.jfr"));
+            assertThat(RecordingFile.readAllEvents(folder.resolve("syncs.jfr")))
+                    .filteredOn(event -> event.hasField("path") && current.equals(event.getString("path")))
+                    .hasSize(1);
         }
     }
 
@@ -152,7 +236,6 @@ class DamageTest {
             group.write(6, 8 << 10);
             group.stop("a");
             List<LogSegment> segments = group.log("a").segments();
-            Path vote = segments.getFirst().file().resolveSibling("raft-meta");
 
             group.backUp("a");
             flip(segments.get(1).file(), 100);
@@ -161,8 +244,6 @@ class DamageTest {
             assertCorrupt(group, "entries are missing");
             IOUtils.rm(folder.resolve("a").resolve("machine"));
             assertCorrupt(group, "the log begins at");
-            Files.writeString(vote, "term=x");
-            assertCorrupt(group, "raft-meta");
             IOUtils.rm(group.log("a").root());
             assertCorrupt(group, "is missing");
 

@@ -1,0 +1,50 @@
+package io.cutline.cluster.raft;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * How far a replica's log is known to have been synced and committed. That tells a damaged log from one whose unsynced end was torn.
+ *
+ * <p>It may err low, and never high. So it is written in place, and never synced: a power cut leaves an older mark, or none.
+ */
+final class CommitMark {
+    private static final long NONE = -1;
+
+    /** The index, and then its complement as a check. */
+    private static final int BYTES = 2 * Long.BYTES;
+
+    private final Path file;
+    private volatile long index = NONE;
+
+    CommitMark(Path file) {
+        this.file = file;
+    }
+
+    void load() throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.exists(file) ? Files.readAllBytes(file) : new byte[0]);
+        boolean sound = bytes.remaining() == BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES);
+        index = sound ? bytes.getLong(0) : NONE;
+    }
+
+    long index() {
+        return index;
+    }
+
+    /** Called by one thread at a time, before anything that the entry did is told to anyone. */
+    void raise(long committed) throws IOException {
+        if (committed > index) {
+            // Not a channel, which an interrupt would close.
+            try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
+                out.write(ByteBuffer.allocate(BYTES)
+                        .putLong(committed)
+                        .putLong(~committed)
+                        .array());
+            }
+            index = committed;
+        }
+    }
+}

@@ -1,0 +1,22 @@
+# Two lost disks were a silent loss
+
+**How it showed.** One voter lagged, and the other two lost their disks. The group went on from the first, green and in the same epoch, and the learners
+that had the missing writes deleted them. A test asserted exactly that.
+
+**The cause.** An empty replica opened beside any one intact voter. Two empty ones and a lagging one then held a recovery election, which the lagging one won.
+
+**The fix.** An empty replica of a started group opens only if a peer leads, or at least half the voters are intact, so that every quorum has one of them.
+Otherwise the group stays red, and health says why. `accept-data-loss` then raises the epoch, and goes on with the intact voter and the learners. The best log among
+them wins, so a learner that has the writes saves them. The metadata has the same rule, and `accept-metadata-loss`.
+
+Two *old* disks look intact, and the group goes on. A learner whose committed entries the leader contradicts now closes, marks its folder, and keeps it. Health is yellow and
+names it, until `accept-data-loss` raises the epoch. It goes by its [commit mark](bug-05-flaw-in-the-last-log-file.md), so it also notices after a restart.
+
+**Tests.** In `LearnersTest`, `aGroupThatLostTwoDisksWaitsForTheOperatorAndGoesOnFromItsLearners`, which ends with every write, and
+`aLearnerKeepsWritesWhichTheVotersLostUntilTheLossIsAccepted`.
+
+**Cost.** Availability: a group that has lost two disks needs an operator, even if the third had everything. The planted bug `trust-any-disk` now takes this rule out too, or its
+stale replica would have nobody to vote with.
+
+**Left.** Old disks leave no trace among the voters, so without learners only the cuts can notice that loss. While a group moves, an intact replica that has already
+left the voters is still counted.

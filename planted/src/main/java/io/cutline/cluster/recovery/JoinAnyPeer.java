@@ -1,0 +1,14 @@
+package io.cutline.cluster.recovery;
+
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.planted.StandIn;
+
+/** An empty replica opens whatever its peers hold. Without this, it would stay closed beside a stale one, and hide its voice. */
+public final class JoinAnyPeer {
+    private JoinAnyPeer() {}
+
+    @StandIn(in = ManagedReplica.class)
+    static boolean peersHaveEveryWrite(ManagedReplica replica, GroupInfo group) {
+        return true;
+    }
+}
