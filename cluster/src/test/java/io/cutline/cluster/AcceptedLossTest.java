@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,6 +45,40 @@ class AcceptedLossTest {
             Files.move(kept, shards);
             cluster.start(0).awaitGreen();
             cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void theReplicasOfAnIndexThatTheMetadataForgotAreKept() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.crash(0);
+            eventually().until(() -> !cluster.state().isUp("n0"));
+            cluster.createIndex("forgotten", 1, 0);
+            cluster.write("forgotten", 10);
+            GroupInfo group = cluster.groups("forgotten").getFirst();
+            int host = TestCluster.number(group.members().getFirst());
+            cluster.crash(1, 2);
+            cluster.start(0);
+            eventually()
+                    .ignoreExceptions()
+                    .until(() -> cluster.admin().acceptMetadataLoss().join() == null);
+
+            cluster.start(1, 2).awaitGreen();
+            eventually().until(() -> Files.notExists(cluster.folder(host, group)));
+            assertThat(cluster.disk(host).resolve("forgotten"))
+                    .isDirectoryRecursivelyContaining("glob:**/" + group.id() + "-*/**/log_*");
+
+            // What the metadata takes away knowingly is still deleted.
+            cluster.createIndex("deleted", 1, 2);
+            cluster.write("deleted", 10);
+            cluster.assertNothingLost("deleted");
+            GroupInfo deleted = cluster.groups("deleted").getFirst();
+            cluster.admin().deleteIndex("deleted").join();
+            eventually().until(() -> Files.notExists(cluster.folder(host, deleted)));
+            assertThat(cluster.disk(host).resolve("forgotten"))
+                    .isDirectoryNotContaining("glob:**/" + deleted.id() + "*");
         }
     }
 

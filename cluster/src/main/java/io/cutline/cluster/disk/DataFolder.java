@@ -23,6 +23,7 @@ import org.apache.lucene.util.IOUtils;
  * node, node.spare   the format, the node's name and its roster, twice
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
+ * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
  * spill/             the temporary files of queries
  * queries            recent queries, to warm up on at the next start
  * trash/             what is being deleted
@@ -167,7 +168,10 @@ public final class DataFolder implements AutoCloseable {
     public ReplicaFolder replica(UUID group) {
         String name = group.toString();
         return new ReplicaFolder(
-                root.resolve("groups").resolve(name), root.resolve("damaged").resolve(name), root.resolve("trash"));
+                root.resolve("groups").resolve(name),
+                root.resolve("damaged").resolve(name),
+                root.resolve("forgotten"),
+                root.resolve("trash"));
     }
 
     private static List<Path> children(Path folder) throws IOException {

@@ -32,11 +32,13 @@ public final class ReplicaFolder {
 
     private final Path path;
     private final Path aside;
+    private final Path forgotten;
     private final Path trash;
 
-    ReplicaFolder(Path path, Path aside, Path trash) {
+    ReplicaFolder(Path path, Path aside, Path forgotten, Path trash) {
         this.path = path;
         this.aside = aside;
+        this.forgotten = forgotten;
         this.trash = trash;
     }
 
@@ -81,6 +83,16 @@ public final class ReplicaFolder {
             Files.move(path, aside, StandardCopyOption.ATOMIC_MOVE);
             IOUtils.fsync(path.getParent(), true);
         }
+    }
+
+    /** Moves the replica to a place that nothing opens or deletes, and gives that place. */
+    public Path keepAsForgotten() throws IOException {
+        Path kept = Files.createTempDirectory(Files.createDirectories(forgotten), path.getFileName() + "-");
+        IOUtils.fsync(forgotten.getParent(), true);
+        Files.move(path, kept, StandardCopyOption.ATOMIC_MOVE);
+        IOUtils.fsync(forgotten, true);
+        IOUtils.fsync(path.getParent(), true);
+        return kept;
     }
 
     public void deleteAside() throws IOException {

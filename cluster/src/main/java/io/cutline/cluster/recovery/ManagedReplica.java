@@ -63,15 +63,32 @@ final class ManagedReplica {
                 orders.rest(backoff);
             }
             if (orders.current() == ReplicaCommands.Plain.DELETE) {
-                LOG.info("Deleting the replica of group {}", id);
                 whole = false;
-                folder.delete();
+                discard();
             }
         } catch (IOException | InterruptedException e) {
             LOG.warn("Left the files of group {} behind: {}", id, e.toString());
         } finally {
             retired.complete(null);
         }
+    }
+
+    private void discard() throws IOException {
+        if (folder.has(Mark.WHOLE)
+                && listing().mayBeForgottenBy(context.metadata().state())) {
+            LOG.warn(
+                    "The metadata has lost entries, and does not list this node's replica of group {}. That may be the only"
+                            + " copy of its writes, so it is kept in {} until you delete it",
+                    id,
+                    folder.keepAsForgotten());
+        } else {
+            LOG.info("Deleting the replica of group {}", id);
+        }
+        folder.delete();
+    }
+
+    private Listing listing() {
+        return new Listing(id, context.self(), folder);
     }
 
     /** Returns when the replica is closed again, or could not be opened. */
@@ -215,6 +232,7 @@ final class ManagedReplica {
 
     private void tend(OpenReplica replica) throws IOException, InterruptedException {
         Reconfigurer reconfigurer = new Reconfigurer(replica, orders, context);
+        Listing listing = listing();
         List<String> self = List.of(context.self());
         while (orders.current() instanceof ReplicaCommands.Keep(ReplicaAssignment assignment)) {
             GroupInfo group = assignment.group();
@@ -223,6 +241,7 @@ final class ManagedReplica {
                 return;
             }
             replica.throwIfFailed();
+            listing.note(context.metadata().state());
             replica.sampleCommitIndex();
             replica.raft().expectMembers(group.members(), group.target());
             replica.raft().expectLearners(group.learners().hosts());
