@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,7 +23,7 @@ class AgentTest {
 
     @Test
     void aCallThatIsGoneIsAnError() {
-        assertThatThrownBy(() -> Agent.plant(Stale.class)).hasMessageContaining("no longer makes the call");
+        assertThatThrownBy(() -> Agent.plant(List.of(Stale.class))).hasMessageContaining("no longer makes the call");
     }
 
     static final class Stale {
