@@ -29,8 +29,9 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
         boolean joined = client.joined().isDone();
         ClusterState state = client.state();
         Map<UUID, ReplicaAssignment> replicas = new LinkedHashMap<>();
-        Optional<Roster> roster =
-                discovery.roster().filter(known -> known.version() > state.version() || state.version() == 0);
+        Optional<Roster> roster = discovery
+                .roster()
+                .filter(known -> known.version() > state.version() || state.version() == 0 || isAwaited(known, state));
         roster.map(Roster::group)
                 .or(() -> Optional.of(state.metadata()))
                 .filter(group -> group.hosts().contains(self))
@@ -50,5 +51,12 @@ record NodeDuties(String self, Discovery discovery, MetadataClient client, Metad
                 .map(GroupInfo::id)
                 .collect(Collectors.toSet());
         return new Known(replicas, joined, deleted);
+    }
+
+    /** The next start goes by the roster, so that must say that this node is to be the only voter before its log can. */
+    private boolean isAwaited(Roster roster, ClusterState state) {
+        return state.metadata().moving()
+                && state.metadata().mayBeAloneOn(self)
+                && !roster.group().mayBeAloneOn(self);
     }
 }

@@ -269,7 +269,7 @@ public final class Discovery implements AutoCloseable {
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
     private boolean hasListenedEnough(Roster known, DiscoveryRound round) {
-        return !known.group().members().equals(List.of(self.name()))
+        return !known.group().mayBeAloneOn(self.name())
                 || (round.everySeedAnswered() && thread.nanoTime() - startNanos > ALONE_AFTER.toNanos());
     }
 

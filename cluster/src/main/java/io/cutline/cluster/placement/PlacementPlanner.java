@@ -87,18 +87,13 @@ public final class PlacementPlanner {
 
     private void planVoters() {
         GroupInfo group = state.metadata();
-        if (!group.started()) {
+        // A move to one voter is never given up, since that voter's log may already say that it is alone.
+        if (!group.started() || group.isShrinkingToOne()) {
             return;
         }
         List<String> target = new ArrayList<>(group.target());
         target.removeIf(node -> isLeaving(group, node));
-        // A founding voter counts, although it may not have been listed yet.
-        int staying = (int) Stream.concat(state.nodes().keySet().stream(), group.members().stream())
-                .distinct()
-                .filter(node -> !isLeaving(group, node))
-                .count();
-        int wanted = Math.max(
-                InitialPlacement.votersAmong(staying), Math.min(group.members().size(), 3));
+        int wanted = votersWanted(group, target);
         if (!group.moving() && takers.containsAll(target)) {
             target.reversed().stream()
                     .filter(node -> hasEmptierZone(node, target))
@@ -110,10 +105,34 @@ public final class PlacementPlanner {
         }
         // Short of nodes, a member that should leave is better than none.
         group.members().stream().filter(node -> !target.contains(node)).toList().forEach(target::add);
-        List<String> chosen = target.stream().limit(wanted).toList();
+        // If some must go, those that are down go first: the rest have to commit the change.
+        List<String> chosen = target.stream()
+                .sorted(Comparator.<String, Boolean>comparing(node -> mustGo(group, node))
+                        .thenComparing(node -> !state.isUp(node)))
+                .limit(wanted)
+                .toList();
         if (!Set.copyOf(chosen).equals(Set.copyOf(group.target()))) {
             changes.add(new GroupChange(group, group.movingTo(chosen)));
         }
+    }
+
+    /** Fewer than three only if the cluster was never larger, or an operator has emptied a node in order to take it away. */
+    private int votersWanted(GroupInfo group, List<String> stayingVoters) {
+        // A founding voter counts, although it may not have been listed yet.
+        int staying = (int) Stream.concat(state.nodes().keySet().stream(), group.members().stream())
+                .distinct()
+                .filter(node -> !isLeaving(group, node))
+                .count();
+        int kept =
+                (int) group.members().stream().filter(node -> !isDrained(node)).count();
+        boolean mayGoAlone = group.members().size() == 1
+                || (group.members().size() == 2 && !group.moving() && stayingVoters.size() == 1);
+        return Math.max(InitialPlacement.votersAmong(staying), Math.clamp(kept, mayGoAlone ? 1 : 2, 3));
+    }
+
+    private boolean isDrained(String node) {
+        NodeInfo info = state.nodes().get(node);
+        return info != null && info.draining() && state.dataGroups().noneMatch(group -> group.isOn(node));
     }
 
     private boolean hasEmptierZone(String voter, List<String> voters) {

@@ -85,7 +85,8 @@ final class Inbox {
             if (vote.getPreVote() && own.isStanding() && winsTie(own, vote)) {
                 throw ErrorCode.UNAVAILABLE.error("this replica is standing too, and goes first");
             }
-            return own.server().requestVote(vote).toByteArray();
+            return own.vote(vote, hasHeardLeaderWithin(wiring.settings().electionTimeout()))
+                    .toByteArray();
         });
     }
 
@@ -136,11 +137,13 @@ final class Inbox {
     }
 
     private <T> T guarded(Callable<T> task) throws Exception {
-        var _ = run.get(); // Refuses if the replica has stopped.
+        RatisRun ratis = run.get(); // Refuses if the replica has stopped.
         try {
             return task.call();
         } catch (Exception e) {
+            // A run that leaves closes its log in the middle of any task. The next upkeep starts another.
             if (!(e instanceof CutlineException
+                    || ratis.hasLeft()
                     || e instanceof ServerNotReadyException
                     || e.getCause() instanceof ServerNotReadyException)) {
                 wiring.fail().accept(e);

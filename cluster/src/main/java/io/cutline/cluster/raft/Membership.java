@@ -2,17 +2,24 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 
 /** A leader's changes to who votes and who leads. The methods block. */
 final class Membership {
+    private static final Duration LOOK_EVERY = Duration.ofMillis(20);
+    /** A voter whose disk is busy may miss one. */
+    private static final int ROUNDS_OF_ASKING = 5;
+
     private final Wiring wiring;
     private final Proposals proposals;
     private final Supplier<RatisRun> run;
@@ -47,19 +54,57 @@ final class Membership {
 
     private void stepTo(List<String> members) throws IOException, InterruptedException {
         RatisRun ratis = leading();
-        List<String> voters = new ArrayList<>(ratis.voters().current());
         for (String member : members) {
-            if (!voters.contains(member)) {
-                voters.add(member);
-                require(ratis.setVoters(voters));
+            if (!ratis.voters().current().contains(member)) {
+                add(ratis, member);
             }
         }
-        for (String voter : List.copyOf(voters)) {
-            if (!members.contains(voter)) {
-                voters.remove(voter);
-                require(ratis.setVoters(voters));
+        while (!members.containsAll(ratis.voters().current())) {
+            removeOne(ratis, members);
+        }
+    }
+
+    /** Ratis looks only at the newcomer's log. Until it has applied that too, it would count in every quorum and vote in none. */
+    private void add(RatisRun ratis, String newcomer) throws IOException, InterruptedException {
+        awaitBriefly(() -> ratis.replicators().stream().noneMatch(Replicator::isLeftOver), "a removal has yet to end");
+        CompletableFuture<RaftClientReply> adding =
+                ratis.setVoters(Stream.concat(ratis.voters().current().stream(), Stream.of(newcomer))
+                        .toList());
+        while (Futures.poll(adding, LOOK_EVERY).isEmpty()) {
+            Optional<RecoveryGate.Report> report = reportOf(newcomer).join();
+            if (report.filter(RecoveryGate.Report::trusted).isPresent()) {
+                ratis.letJoin(newcomer);
+                break;
+            }
+            // A leader whose longer log is lost may have admitted it at an index that an idle group would never reach.
+            if (report.filter(known -> known.logPosition().appliedIndex() >= ratis.syncedIndex())
+                    .isPresent()) {
+                proposals.commitMarker(ratis.term());
             }
         }
+        require(adding);
+    }
+
+    private void removeOne(RatisRun ratis, List<String> members) throws IOException, InterruptedException {
+        for (int round = 0; round < ROUNDS_OF_ASKING; round++) {
+            Optional<List<String>> rest = ratis.voters().withOneLess(members, voting(ratis.voters()));
+            if (rest.isPresent()) {
+                require(ratis.setVoters(rest.get()));
+                return;
+            }
+            Thread.sleep(wiring.settings().heartbeat());
+        }
+        throw ErrorCode.UNAVAILABLE.error("group ", wiring.group(), " would have no majority up among ", members);
+    }
+
+    /** Those that answer now, and may vote. */
+    private List<String> voting(Voters voters) {
+        Map<String, CompletableFuture<Boolean>> answers = voters.current().stream()
+                .filter(voter -> !voter.equals(self))
+                .collect(Collectors.toMap(voter -> voter, this::isTrusted));
+        return voters.current().stream()
+                .filter(voter -> voter.equals(self) || answers.get(voter).join())
+                .toList();
     }
 
     /** Lets the writes under way finish first, since the handover would leave their outcome unknown. */
@@ -68,7 +113,7 @@ final class Membership {
         if (heir.equals(self)) {
             return;
         }
-        awaitBriefly(() -> isTrusted(heir), heir + " has no trusted replica");
+        awaitBriefly(() -> isTrusted(heir).join(), heir + " has no trusted replica");
         try {
             Futures.poll(proposals.pause(), wiring.settings().electionTimeout());
             require(ratis.handOver(Optional.of(heir)));
@@ -77,15 +122,19 @@ final class Membership {
         }
     }
 
-    private boolean isTrusted(String node) {
+    private CompletableFuture<Boolean> isTrusted(String node) {
+        return reportOf(node)
+                .thenApply(report -> report.filter(RecoveryGate.Report::trusted).isPresent());
+    }
+
+    private CompletableFuture<Optional<RecoveryGate.Report>> reportOf(String node) {
         return wiring.transport()
                 .call(
                         node,
                         RecoveryElection.REPORT,
                         wiring.group(),
                         wiring.settings().electionTimeout())
-                .handle((report, failure) -> failure == null && report.trusted())
-                .join();
+                .handle((report, _) -> Optional.ofNullable(report));
     }
 
     /** A replica that has just been handed the lead needs a moment to be ready. */
@@ -101,7 +150,7 @@ final class Membership {
             if (System.nanoTime() - deadline > 0) {
                 throw ErrorCode.UNAVAILABLE.error(otherwise, " in group ", wiring.group());
             }
-            Thread.sleep(20);
+            Thread.sleep(LOOK_EVERY);
         }
     }
 

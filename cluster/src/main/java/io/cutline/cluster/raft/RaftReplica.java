@@ -50,7 +50,8 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     /**
      * On the leader: catches up the new members, whose replicas must be open, then makes exactly these the voters, one at a
      * time. A failure may leave it half done, and calling again carries on. It is refused while an earlier call is
-     * under way, and if it would remove the leader, which must hand over first.
+     * under way, and if it would remove the leader, which must hand over first. It stops short of a removal that would leave
+     * no majority up.
      */
     CompletableFuture<Void> changeMembers(List<String> members);
 

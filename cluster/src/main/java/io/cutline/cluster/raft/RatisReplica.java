@@ -286,7 +286,7 @@ final class RatisReplica implements RaftReplica, LogView {
 
     private Void upkeep() throws IOException {
         if (!run.isAlive()) {
-            if (voters().current().contains(wiring.transport().self())) {
+            if (!run.hasLeft()) {
                 throw new IOException("Ratis stopped after an error, which it has logged");
             }
             restart(() -> {});

@@ -12,6 +12,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -25,6 +27,7 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.PlainVote;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -44,6 +47,7 @@ final class RatisRun implements AutoCloseable {
     private final ClientId client = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
     private volatile Optional<LearnerFeed> learnerFeed = Optional.empty();
+    private volatile boolean closed;
 
     /**
      * @param members the voters, unless the folder says
@@ -147,6 +151,13 @@ final class RatisRun implements AutoCloseable {
         return division.getInfo().isAlive() && division.getRaftLog().isOpened();
     }
 
+    /** Whether Ratis has closed itself, with this replica no longer among the voters. */
+    boolean hasLeft() {
+        return !closed
+                && !isAlive()
+                && !voters().current().contains(wiring.transport().self());
+    }
+
     boolean isLeader() {
         return division.getInfo().isLeader();
     }
@@ -179,7 +190,7 @@ final class RatisRun implements AutoCloseable {
                 .orElseGet(() -> new LearnerFeed(division, link, term));
         learnerFeed = Optional.of(feed);
         feed.keepUp(learners);
-        if (feed.wasRejected()) {
+        if (feed.wasRejected() || replicators().stream().anyMatch(Replicator::isOutranked)) {
             handOver(Optional.empty());
         }
     }
@@ -239,6 +250,27 @@ final class RatisRun implements AutoCloseable {
                 new SetConfigurationRequest(client, server.getId(), groupId, 0, peers(voters)));
     }
 
+    /** Lets Ratis make a voter of a newcomer that it is filling, once that has nearly all of the log. */
+    void letJoin(String newcomer) {
+        replicators().stream()
+                .filter(replicator -> replicator.node().equals(newcomer))
+                .forEach(Replicator::letJoin);
+    }
+
+    /**
+     * Ratis gives no vote unless its own log names both the candidate and itself. But that log may be behind, or end in the middle
+     * of a change, and the candidate's log is the one that says whose votes are needed. A lone voter needs nobody else to lead.
+     */
+    RequestVoteReplyProto vote(RequestVoteRequestProto request, boolean hearsLeader) throws IOException {
+        Voters voters = voters();
+        String candidate = request.getServerRequest().getRequestorId().toStringUtf8();
+        boolean overlooked = !voters.current().contains(candidate)
+                || division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING;
+        return overlooked && !voters.isOnly(wiring.transport().self())
+                ? PlainVote.cast(division, request, hearsLeader)
+                : server.requestVote(request);
+    }
+
     /** @param heir empty to resign without naming one */
     CompletableFuture<RaftClientReply> handOver(Optional<String> heir) throws IOException {
         long timeoutMillis = wiring.settings().longestElectionTimeout().toMillis();
@@ -268,6 +300,7 @@ final class RatisRun implements AutoCloseable {
 
     @Override
     public void close() {
+        closed = true;
         applier.halt();
         learnerFeed.ifPresent(feed -> feed.keepUp(List.of()));
         IOUtils.closeWhileHandlingException(server);

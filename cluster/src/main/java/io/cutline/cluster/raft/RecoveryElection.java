@@ -133,7 +133,7 @@ final class RecoveryElection {
     }
 
     private boolean shouldClaim(Voters voters, Map<String, RecoveryGate.Report> reports) {
-        // Ratis stops a replica that may not stand from voting too, so an election cannot count on it.
+        // Ratis closes a replica that may not stand, and it has no vote meanwhile, so an election does not count on it.
         // Nor can it count on one that takes other nodes for the voters, and so needs another quorum.
         // Nor on one whose seat another node of its name has taken.
         Incumbents incumbents = reports.values().stream()

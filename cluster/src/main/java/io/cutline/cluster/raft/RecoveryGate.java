@@ -2,7 +2,6 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.wire.Added;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
@@ -111,7 +110,7 @@ final class RecoveryGate {
     }
 
     private boolean isLoneVoter() {
-        return log.voters().all().equals(List.of(self));
+        return log.voters().isOnly(self);
     }
 
     /** Whether this replica may vote, stand and answer. */

@@ -51,6 +51,7 @@ final class Replicator extends LogAppenderBase {
     private final long term;
     private volatile long contactNanos = System.nanoTime();
     private volatile boolean recovering;
+    private volatile boolean outranked;
     private Machine.Position installed = Machine.Position.NONE;
     private long toldCommit = UNTOLD;
     private long stepBack = 1;
@@ -72,8 +73,26 @@ final class Replicator extends LogAppenderBase {
         term = leader instanceof LearnerFeed feed
                 ? feed.term()
                 : division.getInfo().getCurrentTerm();
-        // A new member may be filled from the log; Ratis would otherwise wait for a snapshot to have been tried.
+        if (isVoter()) {
+            letJoin();
+        }
+    }
+
+    /** Ratis makes no voter of a newcomer until a snapshot has been tried. It may need none, so that is the signal to go ahead. */
+    void letJoin() {
         follower.setAttemptedToInstallSnapshot();
+    }
+
+    private boolean isVoter() {
+        return RatisRun.votersIn(getServer().getRaftConf()).all().contains(node);
+    }
+
+    /**
+     * A leader that is elected during a removal completes it, but Ratis keeps the replicator of the voter that went. That voter
+     * could get the best log and not stand, and Ratis would fail to add it again, and then to make any change at all.
+     */
+    boolean isLeftOver() {
+        return !feedsLearner() && !getLeaderState().isFollowerBootstrapping(follower) && !isVoter();
     }
 
     String node() {
@@ -92,6 +111,11 @@ final class Replicator extends LogAppenderBase {
         return new ReconfigurationLimit.Follower(node, matchIndex(), recovering);
     }
 
+    /** Ratis ignores a newcomer's later term, and the newcomer ignores this leader until the group's term has passed that. */
+    boolean isOutranked() {
+        return outranked;
+    }
+
     boolean isCurrent() {
         return isRunning() && getServer().getInfo().getCurrentTerm() == term;
     }
@@ -103,6 +127,11 @@ final class Replicator extends LogAppenderBase {
 
     @Override
     public void run() throws InterruptedException {
+        if (isLeftOver()) {
+            // Ratis drops this replicator, and starts another only for a voter.
+            getLeaderState().restart(this);
+            return;
+        }
         while (isCurrent()) {
             try {
                 step();
@@ -236,7 +265,8 @@ final class Replicator extends LogAppenderBase {
             }
             default -> {
                 // Not the inherited method: it takes the lock under which a resigning leader waits for this thread.
-                getLeaderState().onFollowerTerm(follower, reply.getTerm());
+                boolean heeded = getLeaderState().onFollowerTerm(follower, reply.getTerm());
+                outranked = !heeded && reply.getTerm() > term;
                 Thread.sleep(RETRY_PAUSE);
             }
         }

@@ -183,9 +183,7 @@ final class ManagedReplica {
 
     private boolean isGoingAlone(GroupInfo group) {
         List<String> self = List.of(context.self());
-        return group.shardCount() > 0
-                && group.target().equals(self)
-                && !group.members().equals(self);
+        return group.target().equals(self) && !group.members().equals(self);
     }
 
     private boolean predatesRescue(GroupInfo group) {

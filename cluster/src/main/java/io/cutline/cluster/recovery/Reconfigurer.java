@@ -130,7 +130,7 @@ final class Reconfigurer {
                 .toList();
         if (caughtUp(group, arrivals, status.term()).containsAll(arrivals)
                 && orders.await(raft.confirmLeadership(status.term()), group)) {
-            settle(group, group.settledOn(group.target()));
+            settle(group, group.arrived());
         }
     }
 

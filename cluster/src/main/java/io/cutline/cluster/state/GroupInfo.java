@@ -96,6 +96,20 @@ public record GroupInfo(
         return members.size() > 1 && other.members.size() == 1 && rescue.number() >= other.rescue.number();
     }
 
+    /** Whether the log of this node's replica may name no other voter. */
+    public boolean mayBeAloneOn(String node) {
+        return members.equals(List.of(node)) || target.equals(List.of(node));
+    }
+
+    public boolean isShrinkingToOne() {
+        return members.size() > 1 && target.size() == 1;
+    }
+
+    /** This group when its move has ended. The metadata's return to one voter counts as a rescue, or it would seem outgrown. */
+    public GroupInfo arrived() {
+        return shardCount == 0 && isShrinkingToOne() ? rescuedOn(target) : settledOn(target);
+    }
+
     /** Whether the voters are changing. */
     public boolean moving() {
         return !abandoned.isEmpty() || members.size() != target.size() || !members.containsAll(target);

@@ -21,6 +21,14 @@ public record Health(
         Optional<String> metadataLeader,
         List<Replica> replicas,
         List<String> problems) {
+    /** A draining node is stopped when this reaches 0, so its replica of the metadata counts too. */
+    public long replicasLeftOn(NodeInfo node) {
+        long ofShards = replicas.stream()
+                .filter(replica -> replica.node().equals(Optional.of(node.name())))
+                .count();
+        return ofShards + (node.draining() && state.metadata().isOn(node.name()) ? 1 : 0);
+    }
+
     /** From best to worst. */
     public enum Status {
         /** Every replica is there, trusted and caught up. */

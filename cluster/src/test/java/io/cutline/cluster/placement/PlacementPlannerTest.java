@@ -217,6 +217,40 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void theMetadataKeepsTheVotersThatAreUp() {
+        World world = new World(new SplittableRandom(seed), 5);
+        world.settle();
+        List.of("n2", "n4")
+                .forEach(node -> world.put(world.state.nodes().get(node).asDown()));
+        assertThat(world.plan()).isEmpty();
+        world.gone.add("n4");
+        world.plan();
+        assertThat(world.state.metadata().target()).containsExactlyInAnyOrder("n0", "n1", "n3");
+
+        world.bringUp(world.state.nodes().get("n2"));
+        world.put(world.state.nodes().get("n1").asDown());
+        world.plan();
+        assertThat(world.state.metadata().target()).containsExactlyInAnyOrder("n0", "n2", "n3");
+    }
+
+    @Test
+    void aDrainedNodeLeavesTheMetadataOnceItHoldsNothingElse() {
+        World world = new World(new SplittableRandom(seed), 3);
+        world.createIndex(3, 2);
+        world.settle();
+        List.of("n1", "n2")
+                .forEach(node -> world.put(world.state.nodes().get(node).withDraining(true)));
+        world.settle();
+        assertThat(world.state.metadata().members()).hasSize(3);
+
+        world.state = world.state.withoutIndex("i0");
+        world.plan();
+        assertThat(world.state.metadata().target()).hasSize(2);
+        world.settle();
+        assertThat(world.state.metadata().members()).containsExactly("n0");
+    }
+
+    @Test
     void foundingVotersStayWhileTheyHaveYetToJoin() {
         World world = new World(new SplittableRandom(seed), 3);
         GroupInfo five = world.state.metadata().settledOn(List.of("n0", "n1", "n2", "n3", "n4"));
@@ -377,8 +411,10 @@ class PlacementPlannerTest {
                 if (from.shardCount() > 0 && to.target().size() < from.members().size()) {
                     assertShrinksSafely(from, to);
                 } else {
-                    assertThat(to.target())
-                            .hasSizeGreaterThanOrEqualTo(Math.min(from.members().size(), 3));
+                    long kept = from.members().stream()
+                            .filter(node -> !isDrained(node))
+                            .count();
+                    assertThat(to.target()).hasSizeGreaterThanOrEqualTo((int) Math.min(kept, 3));
                 }
                 if (from.target().size() == 1 && from.members().size() > 1) {
                     assertThat(to.target())
@@ -388,6 +424,11 @@ class PlacementPlannerTest {
             } else {
                 assertThat(to.id()).isNotEqualTo(from.id());
             }
+        }
+
+        /** Only the metadata can have a voter on such a node. */
+        boolean isDrained(String node) {
+            return state.nodes().get(node).draining() && state.dataGroups().noneMatch(group -> group.isOn(node));
         }
 
         void assertShrinksSafely(GroupInfo from, GroupInfo to) {

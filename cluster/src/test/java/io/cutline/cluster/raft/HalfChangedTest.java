@@ -74,18 +74,7 @@ class HalfChangedTest {
     @Test
     void theLeaderRestartsAfterTheVoterOnItsWayOutHasStoppedVoting() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c", "d")) {
-            group.assertWhole();
-            TestGroup.Node leader = group.leader("a");
-            group.beforeAppendTo = (node, entries) -> {
-                if (!node.equals("b") && holdsAChange(entries)) {
-                    group.cut(node, "a");
-                    group.cut(node, "b");
-                    group.cut("b", node);
-                }
-            };
-            leader.replica.changeMembers(THREE);
-            eventually().until(() -> Stream.of("b", "c", "d").allMatch(node -> isChanging(group, node)));
-            group.stop("a");
+            stopTheLeaderWhileItRemovesD(group);
             throughout().until(() -> group.currentLeader().isEmpty());
             mend(group);
             group.start("a");
@@ -143,6 +132,22 @@ class HalfChangedTest {
         }
     }
 
+    /** Leaves the change half made in every log, and b cut off. */
+    static void stopTheLeaderWhileItRemovesD(TestGroup group) {
+        group.assertWhole();
+        TestGroup.Node leader = group.leader("a");
+        group.beforeAppendTo = (node, entries) -> {
+            if (!node.equals("b") && holdsAChange(entries)) {
+                group.cut(node, "a");
+                group.cut(node, "b");
+                group.cut("b", node);
+            }
+        };
+        leader.replica.changeMembers(THREE);
+        eventually().until(() -> Stream.of("b", "c", "d").allMatch(node -> isChanging(group, node)));
+        group.stop("a");
+    }
+
     private static void backUp(TestGroup group, String... names) throws IOException {
         group.assertWhole();
         group.stop(names);
@@ -153,7 +158,7 @@ class HalfChangedTest {
         group.assertWhole();
     }
 
-    private static void mend(TestGroup group) {
+    static void mend(TestGroup group) {
         group.beforeAppendTo = (_, _) -> {};
         group.heal();
     }

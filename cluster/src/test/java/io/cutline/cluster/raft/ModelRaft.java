@@ -39,8 +39,12 @@ final class ModelRaft implements LogView {
         REFILLED_WITH_ITS_TIME_ALONE,
         /** A voter that is joining or leaving gets entries as soon as any other. */
         NO_REPLICATION_LIMIT,
-        /** A recovery election is left out because of a voter that has stopped voting. */
+        /** A replica votes only if its own log names both the candidate and itself, as in Ratis. */
+        VOTES_BY_CONFIGURATION,
+        /** Likewise, and a recovery election is left out because of a voter that has stopped voting. */
         STOPPED_VOTER_COUNTED,
+        /** A newcomer is made a voter before it may vote. */
+        JOINS_UNTRUSTED,
         /** A recovery election asks only the voters that the log names. */
         LOGGED_VOTERS_SUFFICE,
         /** A learner is sent entries at once, and stands in for a voter in committing them. */
@@ -133,6 +137,7 @@ final class ModelRaft implements LogView {
     private static final class Progress {
         ReconfigurationLimit trailing;
         boolean recovering;
+        boolean trusted;
         int next;
         int match = -1;
         long contactNanos;
@@ -269,10 +274,14 @@ final class ModelRaft implements LogView {
     }
 
     private Reply onVote(String candidate, Vote vote) {
-        boolean hasStoppedVoting = leader.isEmpty() && !configuration().isEligible(node.self());
-        if (!isTrustedAs(vote.incumbent())
-                || hasStoppedVoting
-                || !configuration().current().contains(candidate)) {
+        boolean overlooked = (leader.isEmpty() && !configuration().isEligible(node.self()))
+                || !configuration().current().contains(candidate);
+        boolean votesPlainly = bug != Bug.VOTES_BY_CONFIGURATION
+                && bug != Bug.STOPPED_VOTER_COUNTED
+                && !leads()
+                && !configuration().isOnly(node.self())
+                && vote.last().compareTo(last()) >= 0;
+        if (!isTrustedAs(vote.incumbent()) || (overlooked && !votesPlainly)) {
             return new Reply(0, false, Optional.empty());
         }
         see(vote.term());
@@ -310,7 +319,9 @@ final class ModelRaft implements LogView {
                 commit(disk.log.size() - 1);
             }
             followers.forEach((peer, progress) -> replicate(peer, progress, replicationLimitEnd(progress.trailing)));
-            feedLearners();
+            if (at(commit).term() == disk.term) {
+                feedLearners();
+            }
             if (isTrusted() && commit >= disk.configured()) {
                 stepTowards(owner.target());
             }
@@ -336,22 +347,38 @@ final class ModelRaft implements LogView {
                 target.stream().filter(name -> !current.contains(name)).findFirst();
         Optional<String> leaving =
                 peers().stream().filter(name -> !target.contains(name)).findFirst();
+        if (!target.containsAll(current) || joining.isPresent()) {
+            followers.forEach((peer, progress) -> node.call(peer, RecoveryElection.REPORT, GROUP, TIMEOUT)
+                    .thenAccept(report -> progress.trusted = report.trusted()));
+        }
         if (!configuration().previous().isEmpty()) {
             configure(current, List.of());
         } else if (joining.isPresent()) {
-            if (progressOf(joining.get()).match >= 0) {
+            Progress newcomer = progressOf(joining.get());
+            if (newcomer.match >= 0 && (newcomer.trusted || bug == Bug.JOINS_UNTRUSTED)) {
                 configure(
                         Stream.concat(current.stream(), joining.stream())
                                 .sorted()
                                 .toList(),
                         current);
+            } else if (newcomer.match == disk.log.size() - 1) {
+                write(random.nextLong());
             }
         } else if (leaving.isPresent()) {
-            configure(
-                    current.stream().filter(name -> !name.equals(leaving.get())).toList(), current);
+            List<String> staying =
+                    Stream.concat(target.stream(), Stream.of(node.self())).toList();
+            configuration()
+                    .withOneLess(
+                            staying, current.stream().filter(this::isVoting).toList())
+                    .ifPresent(rest -> configure(rest, current));
         } else if (!target.contains(node.self())) {
             resign();
         }
+    }
+
+    private boolean isVoting(String name) {
+        Progress progress = followers.get(name);
+        return progress == null || (progress.trusted && node.nanoTime() - progress.contactNanos < ELECTION_NANOS);
     }
 
     private void configure(List<String> current, List<String> previous) {

@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * The same faults while voters are added, removed and swapped. Only one disk is lost at a time, as several old disks can
  * make up a whole earlier set of voters.
  */
-final class MovingStory extends RecoveryStory {
+class MovingStory extends RecoveryStory {
     /** Nodes that lost their disk and have not been trusted since. */
     private final Set<String> recovering = new TreeSet<>();
 
@@ -55,7 +55,11 @@ final class MovingStory extends RecoveryStory {
         if (next.isEmpty() || random.nextInt(3) > 0) {
             next.add(NODES.get(random.nextInt(NODES.size())));
         }
-        target = List.copyOf(next);
+        moveTo(List.copyOf(next));
+    }
+
+    void moveTo(List<String> nodes) {
+        target = nodes;
         tellReplicas();
         for (String joining : target) {
             if (!names.contains(joining)) {
@@ -101,7 +105,7 @@ final class MovingStory extends RecoveryStory {
         replicas.values().forEach(replica -> replica.expectMembers(members));
     }
 
-    private void runBriefly(int mostMillis) {
+    void runBriefly(int mostMillis) {
         sim.run(Duration.ofMillis(random.nextInt(mostMillis)));
     }
 
@@ -114,7 +118,7 @@ final class MovingStory extends RecoveryStory {
     }
 
     /** As the metadata does: it records a finished move, and the replicas that are left over are deleted. */
-    private void settle() {
+    void settle() {
         if (hasMoved()) {
             members = target;
             learners.removeAll(members);

@@ -34,6 +34,19 @@ class RecoverySimulationTest {
         Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
     }
 
+    @Test
+    void aMoveThatLosesAnyOneNodeAtAnyStepGoesOnWithoutIt() {
+        Seeds.run(
+                600,
+                seed -> assertThat(new StruckMoveStory(seed, Bug.NONE).run()).isEmpty());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOTES_BY_CONFIGURATION", "JOINS_UNTRUSTED"})
+    void aPlantedBugThatStopsAMoveIsCaught(Bug bug) {
+        assertCaught(bug, StruckMoveStory::new, violation -> violation.contains("without"));
+    }
+
     private static RecoveryStory settledWithLearners(long seed, Bug bug) {
         return new RecoveryStory(seed, bug, 3).withLearners(1 + (int) (seed % 2));
     }

@@ -83,10 +83,9 @@ public final class CatEndpoints {
                 "coordinates");
         for (NodeInfo node : new TreeMap<>(health.state().nodes()).values()) {
             Optional<String> name = Optional.of(node.name());
-            List<Health.Replica> replicas = health.replicas().stream()
-                    .filter(replica -> replica.node().equals(name))
-                    .toList();
-            long leads = replicas.stream().filter(Health.Replica::leader).count();
+            long leads = health.replicas().stream()
+                    .filter(replica -> replica.node().equals(name) && replica.leader())
+                    .count();
             boolean leader = health.metadataLeader().equals(name);
             String mark = leader ? "*" : "-";
             table.add(
@@ -95,7 +94,7 @@ public final class CatEndpoints {
                     node.http(),
                     node.sql(),
                     node.transport(),
-                    replicas.size(),
+                    health.replicasLeftOn(node),
                     leads,
                     leader,
                     leader,

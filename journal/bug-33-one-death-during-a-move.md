@@ -1,0 +1,31 @@
+# One node's death during a move left a group with no leader
+
+**How it showed.** A replica was moving, the leader died, and the group elected nobody until that node came back. Every added or drained node takes this path.
+`repro/leader_killed_during_move_stops_group.py` and `repro/voter_that_missed_a_move_elects_nobody.py` each showed one way.
+
+**Causes.** A move goes from three voters to four and back to three, and with four, one death needs all the rest.
+
+1. Ratis made the newcomer a voter when it had nearly all of the log. The gate lets it vote only when it has *applied* the log.
+2. Ratis gives no vote unless the voter's own log names both the candidate and the voter. So a follower that had missed the move refused the newcomer,
+   a newcomer refused everybody until its next append, and a leaver refused once it had read of its removal. Raft itself has no such rule.
+
+**The fix.**
+
+1. `Membership` lets the newcomer join only when it reports that it is trusted. Until then Ratis fills it and does not count it.
+2. Where Ratis would refuse because of its configuration, `PlainVote` votes by terms and logs alone. It is behind the gate like any vote, and stores the vote where
+   Ratis does, for which it has to lie in Ratis's package. A refusal changes no term, and a lone voter gives no such vote.
+
+Holding back a removal until every voter had heard of the newcomer would have mended only the first of the three refusals, and a move would have waited for any node that is away.
+
+Two more ways for a newcomer to wait for ever turned up. One that had voted in a later term ignored the leader, and Ratis ignored that: the leader now resigns,
+as it does for a learner. And the simulation found one that had been admitted at an index which an idle group never reached: the leader now commits markers until it does.
+
+**Tests.** `MoveTest` has a story on real Ratis for each but the last. `StruckMoveStory` kills any one node at any step of a simulated move, requires a commit without it,
+and brings it back with its own disk, an old one or none. Both causes are planted bugs that it catches.
+`repro/node_killed_at_random_in_moves.py` does the like to real processes.
+
+**Cost.** A move ends only after the newcomer has applied the log, as before, but the change of voters now comes after that too. The leader asks the newcomer for a report every 20 ms meanwhile.
+No format or message changed. `PlainVote` uses parts of Ratis that are not public, so a new version of Ratis may need it changed.
+
+**Left.** A replica that is a voter already can be admitted at an index that an idle group never reaches, in the same way. It is then recovering until the group has had a few writes. That takes a recovery election whose winner
+loses its disk before it has led, and was not staged.
