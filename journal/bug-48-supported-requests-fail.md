@@ -21,3 +21,25 @@
 **Test.** `LoadTest.theFirstNodeMayBeDownButNoneMayBeOfAnotherCluster`.
 
 **Cost.** One more request to each node as a load begins, which waits 10 s for a node that is paused.
+
+## A query whose list was longer than `max_terms_count`
+
+**How it showed.** `repro/query_fails_for_max_terms_count.py`: with 65,001 terms, a pattern over a document of 5 MB failed with 53200, and with 65,000 it did not.
+
+**Cause.** `CheckingScanner` evaluated the other conditions, and had the shard read their rows, in a fixed account of 16 MB.
+
+**Fix.** Both are charged to the query, as in any other scan.
+
+**Test.** `LongListsTest.theConditionsBesideALongListHaveTheQuerysMemory`, which failed without the fix.
+
+## A join sent to a node with damaged files
+
+**How it showed.** `repro/rotten_replica_fails_query.py`: XX000, though two sound replicas had the cut.
+
+**Cause.** The planner sampled the coordinator's own shards directly, and so without the exchange's failover.
+
+**Fix.** If they cannot be read, it samples as a node that holds none does, through the exchange.
+
+**Test.** `DamagedReplicaTest`, which failed without the fix.
+
+**Cost.** None of these last two has any.

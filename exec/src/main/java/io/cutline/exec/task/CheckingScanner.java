@@ -5,6 +5,8 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.SortKey;
 import io.cutline.core.expr.eval.Evaluator;
+import io.cutline.core.expr.eval.Scratch;
+import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.ShardReader;
@@ -36,15 +38,32 @@ final class CheckingScanner implements Scanner {
 
     @Override
     public long scan(ShardReader reader, long afterSeqNo, Pages sink) {
-        return shards.scan(reader, afterSeqNo, (rows, throughSeqNo) -> sink.accept(passing(rows), throughSeqNo));
+        Scratch scratch = new Scratch(sink.memory());
+        return shards.scan(reader, afterSeqNo, new Pages() {
+            @Override
+            public boolean accept(Batch rows, long throughSeqNo) {
+                return sink.accept(passing(rows, scratch), throughSeqNo);
+            }
+
+            @Override
+            public MemoryAccount memory() {
+                return sink.memory();
+            }
+        });
     }
 
     @Override
     public long scanAll(List<ShardReader> readers, Optional<SortKey> first, Rows sink) {
+        Scratch scratch = new Scratch(sink.memory());
         return shards.scanAll(readers, first, new Rows() {
             @Override
             public boolean accept(Batch rows) {
-                return sink.accept(passing(rows));
+                return sink.accept(passing(rows, scratch));
+            }
+
+            @Override
+            public MemoryAccount memory() {
+                return sink.memory();
             }
 
             @Override
@@ -65,9 +84,9 @@ final class CheckingScanner implements Scanner {
         return shards.estimate(readers);
     }
 
-    private Batch passing(Batch rows) {
+    private Batch passing(Batch rows, Scratch scratch) {
         int[] selected = new int[rows.rows()];
-        int count = condition.select(rows, selected);
+        int count = condition.select(rows, selected, scratch);
         return new Batch(rows.rows(), rows.columns().subList(0, width)).gather(selected, count);
     }
 }

@@ -62,13 +62,17 @@ public final class Worker implements AutoCloseable {
         });
     }
 
-    /** Samples a scan on the caller's thread, from those of these shards that are here. */
+    /** Samples a scan on the caller's thread, from those of these shards that are here. None, if one cannot be read. */
     public Sample sample(Fragment.Target target, ScanSpec scan, List<ShardCursor> cursors) {
         try (Readers readers = sharedReaders.open(target, cursors)) {
             return readers.opened().isEmpty()
                     ? Sample.NONE
                     : new ShardBatch(readers.opened())
                             .sample(CappedScan.of(target, scan, false).scanner(store, List.of()));
+        } catch (RuntimeException unreadable) {
+            // Lucene wraps damage in several ways. The caller now asks by a scan, which goes on to another replica or
+            // fails.
+            return Sample.NONE;
         }
     }
 

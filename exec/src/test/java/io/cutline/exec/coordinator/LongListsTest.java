@@ -152,6 +152,18 @@ class LongListsTest {
         }
     }
 
+    @Test
+    void theConditionsBesideALongListHaveTheQuerysMemory() throws IOException {
+        start(3, 1 << 20);
+        cluster.write("facts", List.of(cluster.put("facts", "wide", List.of(-1L, "k", 0.0, "ab ".repeat(1_700_000)))));
+        Expr begins = Exprs.call(Op.REGEX, Type.BOOLEAN, WORDS, new Expr.Literal(Type.TEXT, "^ab"));
+        Expr filter =
+                Exprs.and(List.of(Exprs.not(in(NUMBER, LongStream.range(0, 4).boxed())), begins));
+        try (Execution execution = cluster.start("n0", count(scan("facts", filter)))) {
+            assertThat(TestCluster.rows(execution)).containsExactly(List.of(1L));
+        }
+    }
+
     /** On a node that samples its own shards, and on one that has to ask. */
     private void assertExact(Plan plan, DynamicFilterMode travel) {
         List<String> expected = sorted(reference.run(plan));
