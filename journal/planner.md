@@ -52,8 +52,9 @@ shard. So every subquery must become a join, whatever it holds.
   three scans of the subquery in place of a new kind of join. We did not build the null-aware join to compare.
 - A scalar subquery counts its rows, and raises the error above the join. Raising it in the aggregate would fail for groups
   that no outer row asks for.
-- A subtree that is used twice is planned twice, so that filters and keys can enter each copy. Two things may differ
-  between runs at one cut: which ties a LIMIT keeps, and a sum of doubles. Those are run once (`Plan.Shared`).
+- A subtree that is used twice is planned twice, so that filters and keys can enter each copy. Three things may differ
+  between runs at one cut: which ties a LIMIT keeps, a sum of doubles, and which of equal values such as 0 and -0 stands for
+  the rest. Those are run once (`Plan.Shared`). [At first they were not always](bug-09-copies-that-disagree.md).
 
 ### What was wrong at first
 
@@ -82,16 +83,15 @@ things multiplied, and both now work on the graph and not on the tree that it st
   itself and run once. A plan names it by number (`Plan.With`, `Plan.Shared`), since a plan that held it inline would grow
   again when it is trimmed, estimated or sent to another node.
 
-No filter or key enters a shared subtree, and it keeps all its columns. The 40 was not tuned: it is meant to be more than
+No filter or key enters a shared subtree, and it computes every column that any use reads. The 40 was not tuned: it is meant to be more than
 an everyday subquery has. The limits on operators and on subqueries are gone. `DeepSubqueriesTest` nests five kinds of
 subquery twelve deep, every level correlated with the outermost row.
 
 ### Still unlike PostgreSQL
 
 - An expression may be evaluated on a row that PostgreSQL would have skipped, and fail there. Divisions, casts from text
-  and a few functions are kept behind their guards (`Terms.isFragile`). Overflow is not, and neither is a correlated subquery that
-  fails whatever the outer row is, or one whose guard is itself a subquery or a division. The outcome is an error, never
-  other rows.
+  and a few functions are kept behind their guards (`Terms.isFragile`). Overflow mostly is not, and
+  [a few other cases are left](bug-14-guarded-subqueries.md). The outcome is an error, never other rows.
 - A bound on a join key is copied to the other side only across inner joins. Elsewhere the keys that the engine pushes
   must do that work.
 - Joins keep the written order, except to avoid a cross product. The planner knows no sizes.

@@ -67,6 +67,11 @@ public enum Type {
         return isInteger() || this == NUMERIC || this == DOUBLE;
     }
 
+    /** Whether equal values can still be told apart, as 0 and -0, 1.0 and 1.00, or a month and 30 days can. */
+    public boolean hasSpellings() {
+        return this == DOUBLE || this == NUMERIC || this == INTERVAL;
+    }
+
     public boolean isTimestamp() {
         return this == TIMESTAMP || this == TIMESTAMPTZ;
     }

@@ -7,6 +7,7 @@ import io.cutline.exec.operator.Context;
 import io.cutline.exec.operator.HashBuilder;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
+import io.cutline.plan.logical.Plan;
 import io.cutline.plan.physical.PartitionedJoin;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.Pipeline;
@@ -36,12 +37,21 @@ final class PipelineRunner {
 
     void run(Pipeline pipeline, Sink out) {
         tasks.divide(physicalPlan, pipeline)
+                .filter(_ -> pipeline.steps().reversed().stream().noneMatch(this::isShutGate))
                 .ifPresentOrElse(partitionedJoin -> runDivided(partitionedJoin, out), () -> runWhole(pipeline, out));
         for (Step step : pipeline.steps()) {
             if (step instanceof Step.Probe probe && filled.containsKey(probe.table())) {
                 filled.remove(probe.table()).close();
             }
         }
+    }
+
+    /** The tasks of a divided join would not wait to see whether their rows are wanted, and might fail on them. */
+    private boolean isShutGate(Step step) {
+        return step instanceof Step.Probe probe
+                && probe.kind() == Plan.Join.Kind.SEMI
+                && probe.keys().isEmpty()
+                && !table(probe.table()).mayMatch();
     }
 
     /** Runs a pipeline with these rows as one of its tables. */

@@ -113,6 +113,16 @@ class PartitionedJoinTest {
                 .isEmpty();
     }
 
+    @Test
+    void aJoinBehindAShutGateIsNotRun() throws IOException {
+        start(64 << 20);
+        Expr number = new Expr.Ref(1, Type.INTEGER);
+        Expr quotient = Exprs.call(Op.DIVIDE, Type.INTEGER, number, number);
+        Plan failing = new Plan.Filter(JOIN, Exprs.compare(Op.GE, quotient, number));
+        Plan gated = new Plan.Join(Plan.Join.Kind.SEMI, count(failing), scan("suppliers", 0), List.of(), Expr.TRUE);
+        assertThat(tasksOf(gated, 0)).isEmpty();
+    }
+
     /** The same first two columns, but computed, so that no later join can push its keys through. */
     private static Plan withoutKeys(Plan input) {
         Expr key = Exprs.call(Op.COALESCE, Type.TEXT, new Expr.Ref(0, Type.TEXT), new Expr.Ref(2, Type.TEXT));

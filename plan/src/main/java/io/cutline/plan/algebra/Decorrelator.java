@@ -7,8 +7,11 @@ import io.cutline.core.expr.Exprs;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -37,6 +40,8 @@ final class Decorrelator {
     private final Workspace workspace;
     private final Node outer;
     private final BitSet outerVariables;
+    private final IdentityHashMap<Node, Node> loosened = new IdentityHashMap<>();
+    private final Set<Node> unrepeatable = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Decorrelator(Workspace workspace, Node outer) {
         this.workspace = workspace;
@@ -44,14 +49,16 @@ final class Decorrelator {
         this.outerVariables = Terms.variables(outer.columns());
     }
 
-    Opened open(Node subquery) {
+    Opened open(Node gated) {
+        Node subquery = loosen(gated);
         return lift(subquery).orElseGet(() -> {
             Keyed keyed = domain(workspace.reads(subquery)).run(subquery);
             return new Opened(keyed.rows(), keyed.conditions());
         });
     }
 
-    Keyed openByKeys(Node subquery) {
+    Keyed openByKeys(Node gated) {
+        Node subquery = loosen(gated);
         return lift(subquery)
                 .flatMap(this::keyed)
                 .orElseGet(() -> domain(workspace.reads(subquery)).run(subquery));
@@ -67,9 +74,25 @@ final class Decorrelator {
         return new Domain(workspace, outer, Lists.filter(outer.columns(), column -> read.get(column.index())));
     }
 
+    /** Rows that read no outer value are run once if any outer row reaches them, and not once for each that does. */
+    private Node loosen(Node node) {
+        if (isCorrelated(node) && !loosened.containsKey(node)) {
+            Node loose = node.withInputs(this::loosen);
+            if (loose instanceof Node.Gate(Node input, Node reached) && !isCorrelated(input) && isCorrelated(reached)) {
+                loose = new Node.Gate(
+                        input, domain(workspace.reads(reached)).run(reached).rows());
+            }
+            loosened.put(node, loose);
+        }
+        return loosened.getOrDefault(node, node);
+    }
+
     private Optional<Opened> lift(Node node) {
         if (!isCorrelated(node)) {
             return Optional.of(new Opened(node, List.of()));
+        } else if (!node.isRepeatable() && !unrepeatable.add(node)) {
+            // Lifting makes a copy for each use, and these copies might disagree. A domain makes one for all.
+            return Optional.empty();
         }
         return switch (node) {
             case Node.Filter filter -> lift(filter.input()).map(input -> liftFilter(input, filter.condition()));

@@ -1,6 +1,5 @@
 package io.cutline.plan.algebra;
 
-import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
@@ -12,7 +11,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -30,7 +28,7 @@ final class Domain {
     private final List<Ref> outerColumns;
     private final BitSet outerVariables;
     private final IdentityHashMap<Node, Tagged> rewritten = new IdentityHashMap<>();
-    /** What a tag holds: the outer columns, then whatever else it takes to tell their values apart. */
+    /** What a tag holds. */
     private final List<Expr> identity;
 
     Domain(Workspace workspace, Node outer, List<Ref> outerColumns) {
@@ -38,13 +36,7 @@ final class Domain {
         this.outer = outer;
         this.outerColumns = outerColumns;
         this.outerVariables = Terms.variables(outerColumns);
-        this.identity = new ArrayList<>(outerColumns);
-        // 0 equals -0, 1.0 equals 1.00 and a month equals 30 days, yet a subquery may give each a different answer.
-        Lists.filter(
-                        outerColumns,
-                        column ->
-                                Set.of(Type.DOUBLE, Type.NUMERIC, Type.INTERVAL).contains(column.type()))
-                .forEach(column -> identity.add(Exprs.call(Op.CAST, Type.TEXT, column)));
+        this.identity = Terms.identity(outerColumns);
     }
 
     Keyed run(Node subquery) {
@@ -107,6 +99,7 @@ final class Domain {
                         in -> new Node.Aggregate(
                                 in.rows(), Lists.concat(groups.groupBy(), in.tag()), groups.calls(), groups.results()));
             case Node.Join join -> tagJoin(join);
+            case Node.Gate gate -> tagJoin(gate.asJoin());
             case Node.Union union -> tagUnion(union);
             case Node.Scan _, Node.Values _ -> throw new IllegalStateException("a leaf reads no variable");
         };

@@ -3,7 +3,6 @@ package io.cutline.plan.algebra;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
-import io.cutline.core.expr.Op;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -27,6 +26,12 @@ record Guards(List<Expr> conditions) {
         return conditions.isEmpty();
     }
 
+    /** Whether every row that passes these is known to pass the others. */
+    boolean imply(Guards others) {
+        int count = others.conditions.size();
+        return count <= conditions.size() && conditions.subList(0, count).equals(others.conditions);
+    }
+
     /** The rows that reach the subquery. */
     Node filter(Node rows) {
         return conditions.stream().anyMatch(Terms::isFragile)
@@ -36,7 +41,7 @@ record Guards(List<Expr> conditions) {
 
     /** A condition for joining a subquery by its keys, in which the outer values are computed only where they are needed. */
     Expr protect(Expr condition, List<Ref> keys) {
-        if (isEmpty() || !Terms.isFragile(condition)) {
+        if (isEmpty() || !Exprs.canFail(condition)) {
             return condition;
         }
         return Terms.reads(condition, Terms.variables(keys)) && condition instanceof Expr.Call call
@@ -48,7 +53,7 @@ record Guards(List<Expr> conditions) {
     private Expr orNull(Expr value) {
         Expr guarded = value;
         for (Expr condition : conditions.reversed()) {
-            guarded = Exprs.call(Op.CASE, value.type(), condition, guarded, new Expr.Literal(value.type(), null));
+            guarded = Terms.onlyIf(condition, guarded);
         }
         return guarded;
     }
@@ -56,26 +61,41 @@ record Guards(List<Expr> conditions) {
     /**
      * The same subquery, except that its steps which can fail and read no outer value get no rows unless some outer row
      * reaches it. The steps that do read one are left to {@link Domain}.
+     *
+     * <p>A part that reads no query further out either, or is {@linkplain Workspace#isPinned pinned}, is gated as a whole, so
+     * that it stays the one tree that its other uses read.
      */
     Node gate(Workspace workspace, Node subquery, Node outer) {
         BitSet outerVariables = Terms.variables(outer.columns());
         Node reached = workspace.project(filter(outer), List.of(Expr.TRUE));
-        workspace.noteCopy(reached, outerVariables);
         IdentityHashMap<Node, Node> gated = new IdentityHashMap<>();
         return new UnaryOperator<Node>() {
             @Override
             public Node apply(Node node) {
                 if (workspace.isFragile(node) && !gated.containsKey(node)) {
-                    boolean exposed = node.expressions().stream().anyMatch(Terms::isFragile)
-                            && !workspace.reads(node).intersects(outerVariables);
-                    gated.put(
-                            node,
-                            node.withInputs(input -> exposed
-                                    ? new Node.Join(Kind.SEMI, apply(input), reached, Expr.TRUE)
-                                    : apply(input)));
+                    gated.put(node, rewrite(node));
                 }
                 return gated.getOrDefault(node, node);
             }
+
+            private Node rewrite(Node node) {
+                boolean correlated = workspace.reads(node).intersects(outerVariables);
+                if (workspace.reads(node).isEmpty() || (!correlated && workspace.isPinned(node))) {
+                    return new Node.Gate(node, reached);
+                }
+                boolean exposed = node.expressions().stream()
+                        .anyMatch(expr -> correlated ? hasFragileKey(expr, outerVariables) : Terms.isFragile(expr));
+                return node.withInputs(
+                        input -> exposed ? new Node.Join(Kind.SEMI, apply(input), reached, Expr.TRUE) : apply(input));
+            }
         }.apply(subquery);
+    }
+
+    /** The inner side of an equality is computed before it meets any outer value. */
+    private static boolean hasFragileKey(Expr condition, BitSet outerVariables) {
+        return Exprs.conjuncts(condition).stream()
+                .filter(conjunct -> Terms.isEquality(conjunct) && Terms.reads(conjunct, outerVariables))
+                .flatMap(equality -> ((Expr.Call) equality).args().stream())
+                .anyMatch(side -> Terms.isFragile(side) && !Terms.reads(side, outerVariables));
     }
 }

@@ -33,6 +33,7 @@ public sealed interface Node {
             case Filter filter -> List.of(filter.input());
             case Project project -> List.of(project.input());
             case Join join -> List.of(join.left(), join.right());
+            case Gate gate -> List.of(gate.input(), gate.reached());
             case Aggregate aggregate -> List.of(aggregate.input());
             case Sort sort -> List.of(sort.input());
             case Union union -> union.arms();
@@ -46,6 +47,7 @@ public sealed interface Node {
             case Project(var input, var columns, var values) -> new Project(change.apply(input), columns, values);
             case Join(var kind, var left, var right, var condition) ->
                 new Join(kind, change.apply(left), change.apply(right), condition);
+            case Gate(var input, var reached) -> new Gate(change.apply(input), change.apply(reached));
             case Aggregate(var input, var groupBy, var calls, var results) ->
                 new Aggregate(change.apply(input), groupBy, calls, results);
             case Sort(var input, var partition, var keys, var offset, var limit) ->
@@ -60,7 +62,31 @@ public sealed interface Node {
             case Filter filter -> List.of(filter.condition());
             case Project project -> project.values();
             case Join join -> List.of(join.condition());
-            case Scan _, Values _, Aggregate _, Sort _, Union _ -> List.of();
+            case Scan _, Values _, Gate _, Aggregate _, Sort _, Union _ -> List.of();
+        };
+    }
+
+    /**
+     * Whether this operator gives the very same rows in whatever order its input arrives. A LIMIT may break ties either way,
+     * a sum of doubles rounds as it goes, and of equal values that are spelt differently any may stand for the rest.
+     */
+    default boolean isRepeatable() {
+        return switch (this) {
+            case Sort sort -> !sort.dropsRows();
+            case Aggregate aggregate ->
+                aggregate.groupBy().stream().noneMatch(key -> key.type().hasSpellings())
+                        && aggregate.calls().stream().allMatch(Node::isRepeatable);
+            case Scan _, Values _, Filter _, Project _, Join _, Gate _, Union _ -> true;
+        };
+    }
+
+    private static boolean isRepeatable(AggregateCall call) {
+        return switch (call.kind()) {
+            // Any value is asked for only where a second row is an error.
+            case COUNT, BOOL_AND, BOOL_OR, ANY_VALUE -> true;
+            case MIN, MAX -> !call.type().hasSpellings();
+            case SUM, AVG ->
+                call.type() != Type.DOUBLE && !(call.distinct() && call.type().hasSpellings());
         };
     }
 
@@ -92,6 +118,21 @@ public sealed interface Node {
             return kind == Kind.SEMI || kind == Kind.ANTI
                     ? left.columns()
                     : Lists.concat(left.columns(), right.columns());
+        }
+    }
+
+    /**
+     * Its input, which is not run unless {@code reached} has a row. Where that has none the rows do not matter, so an
+     * enclosing query may open the gate for all its rows if one of them reaches it.
+     */
+    record Gate(Node input, Node reached) implements Node {
+        @Override
+        public List<Ref> columns() {
+            return input.columns();
+        }
+
+        public Join asJoin() {
+            return new Join(Kind.SEMI, input, reached, Expr.TRUE);
         }
     }
 

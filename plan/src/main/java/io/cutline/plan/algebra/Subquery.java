@@ -8,8 +8,8 @@ import java.util.function.UnaryOperator;
 public sealed interface Subquery {
     Node rows();
 
-    /** The rows have one column. */
-    record Scalar(Node rows) implements Subquery {}
+    /** The value in one column of the only row. */
+    record Scalar(Node rows, int column) implements Subquery {}
 
     record Exists(Node rows) implements Subquery {}
 

@@ -43,12 +43,28 @@ public final class Terms {
 
     public static boolean isFragileStep(Expr.Call call) {
         return switch (call.op()) {
-            case DIVIDE, MODULO, DIV -> !isConstant(call.arg(1));
-            case ONLY_ROW, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
-            case CAST, CAST_IN_ZONE -> call.arg(0).type() == Type.TEXT;
+            case DIVIDE, MODULO, DIV -> mayBeZero(call.arg(1));
+            case ONLY_ROW, RAISE, FIT_NUMERIC, SQRT, LN, LOG, POWER, SUBSTR, MAKE_DATE -> true;
+            case CAST, CAST_IN_ZONE ->
+                call.arg(0).type() == Type.TEXT || narrows(call.arg(0).type(), call.type());
             case TIMEZONE -> !isConstant(call.arg(0));
             default -> false;
         };
+    }
+
+    private static boolean mayBeZero(Expr divisor) {
+        return !(divisor instanceof Expr.Literal literal)
+                || (literal.value() instanceof Number n && n.doubleValue() == 0);
+    }
+
+    private static boolean narrows(Type from, Type to) {
+        return from.isNumber() && to.isInteger() && !Exprs.widens(from, to);
+    }
+
+    /** The columns, then whatever else it takes to tell their values apart: a subquery may give 0 and -0 different answers. */
+    public static List<Expr> identity(List<Ref> columns) {
+        List<Ref> spelt = Lists.filter(columns, column -> column.type().hasSpellings());
+        return Lists.concat(columns, Lists.map(spelt, column -> Exprs.call(Op.CAST, Type.TEXT, column)));
     }
 
     /** Replaces each of some variables by the expression at the same position. */
@@ -64,6 +80,11 @@ public final class Terms {
         return IntStream.range(0, left.size())
                 .mapToObj(i -> Exprs.compare(Op.NOT_DISTINCT, left.get(i), right.get(i)))
                 .toList();
+    }
+
+    /** NULL for the rows that fail the condition, on which the value is not evaluated. */
+    public static Expr onlyIf(Expr condition, Expr value) {
+        return Exprs.call(Op.CASE, value.type(), condition, value, new Expr.Literal(value.type(), null));
     }
 
     public static Expr isNull(Expr value) {

@@ -11,9 +11,7 @@ import io.cutline.plan.algebra.Decorrelator.Opened;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -22,14 +20,26 @@ public final class Unnester {
     private static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
 
+    /** The values of a subquery, which are right for the rows that pass the guards. A scalar one has one for each column. */
+    private record Joined(Subquery subquery, Guards guards, List<Expr> values) {}
+
+    /** Where the earlier conditions of an AND have dropped rows, which must not reach the subqueries that follow. */
+    private enum Narrowing {
+        NONE,
+        IN_BASE,
+        SINCE_BASE
+    }
+
     private final Workspace workspace;
     private final Node base;
-    private final Map<List<Expr>, Expr> joined = new HashMap<>();
+    private final List<Joined> joined = new ArrayList<>();
 
     /** Those of the expression at hand. */
     private Guards guards = Guards.NONE;
 
     private Node node;
+
+    private Narrowing narrowing = Narrowing.NONE;
 
     public Unnester(Workspace workspace, Node rows) {
         this.workspace = workspace;
@@ -40,15 +50,41 @@ public final class Unnester {
     /** The rows for which a condition is true. They may gain columns. */
     public static Node filter(Workspace workspace, Node rows, Expr condition) {
         List<Expr> conjuncts = Exprs.conjuncts(condition);
-        Unnester unnester =
-                new Unnester(workspace, rows.where(Lists.filter(conjuncts, c -> !workspace.hasSubquery(c))));
-        Lists.filter(conjuncts, workspace::hasSubquery).forEach(conjunct -> unnester.keepIf(conjunct, true));
+        List<Expr> plain = Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct));
+        Unnester unnester = new Unnester(workspace, rows.where(plain));
+        unnester.narrowing = plain.isEmpty() ? Narrowing.NONE : Narrowing.IN_BASE;
+        for (Expr conjunct : Lists.filter(conjuncts, workspace::hasSubquery)) {
+            unnester.keepIf(conjunct, true);
+            unnester.narrowing = Narrowing.SINCE_BASE;
+        }
         return unnester.node;
     }
 
     /** A join whose right side may read the left's columns. It cannot be FULL. */
     public static Node lateral(Workspace workspace, Kind kind, Node left, Node right) {
         return new Decorrelator(workspace, left).open(right).joinedTo(kind, left);
+    }
+
+    /**
+     * A full join whose condition has a subquery: a left join, and then the right rows that it did not match. To evaluate the
+     * condition again for those might give another answer.
+     */
+    public static Node fullJoin(Workspace workspace, Node left, Node right, Expr condition) {
+        Ref found = workspace.fresh(Type.BOOLEAN);
+        Node marked = new Node.Project(
+                right,
+                Lists.concat(right.columns(), List.of(found)),
+                Lists.concat(right.columns(), List.of(Expr.TRUE)));
+        Node pairs = lateral(workspace, Kind.LEFT, left, filter(workspace, marked, condition));
+        BitSet read = workspace.reads(List.of(condition));
+        List<Expr> identity = Terms.identity(Lists.filter(right.columns(), column -> read.get(column.index())));
+        Node matched = workspace.project(new Node.Filter(pairs, found), identity);
+        Node unmatched = new Node.Join(Kind.ANTI, right, matched, Exprs.and(Terms.same(identity, matched.columns())));
+        List<Ref> columns = Lists.concat(left.columns(), right.columns());
+        List<Expr> padded = Lists.concat(
+                Lists.map(left.columns(), column -> new Expr.Literal(column.type(), null)), right.columns());
+        return new Node.Union(
+                columns, List.of(workspace.project(pairs, columns), workspace.project(unmatched, padded)));
     }
 
     /** The same rows as at first, with the columns that {@link #value} has needed. */
@@ -60,13 +96,25 @@ public final class Unnester {
     public Expr value(Expr expr) {
         Optional<Subquery> subquery = workspace.subquery(expr);
         if (subquery.isPresent()) {
-            List<Expr> use = guards.and(expr).conditions();
-            if (!joined.containsKey(use)) {
-                joined.put(use, join(subquery.get()));
-            }
-            return joined.get(use);
+            return valuesOf(subquery.get()).get(subquery.get() instanceof Subquery.Scalar scalar ? scalar.column() : 0);
         }
         return expr instanceof Expr.Call call && workspace.hasSubquery(call) ? lazily(call) : expr;
+    }
+
+    /**
+     * The binder repeats the operand of a CASE, and asks for each column of a row apart. All must see one run of the subquery,
+     * so a join is used again wherever it covers the rows.
+     */
+    private List<Expr> valuesOf(Subquery wanted) {
+        Subquery whole = wanted instanceof Subquery.Scalar scalar ? new Subquery.Scalar(scalar.rows(), 0) : wanted;
+        for (Joined earlier : joined) {
+            if (earlier.subquery().equals(whole) && guards.imply(earlier.guards())) {
+                return earlier.values();
+            }
+        }
+        List<Expr> values = join(whole);
+        joined.add(new Joined(whole, guards, values));
+        return values;
     }
 
     /** Notes, for each argument, what must hold for it to be reached. */
@@ -103,10 +151,11 @@ public final class Unnester {
         }
         Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
         switch (workspace.subquery(condition).orElse(null)) {
-            case Subquery.Exists(Node rows) -> node = open(presence(rows)).joinedTo(kind, node);
+            case Subquery.Exists(Node rows) ->
+                node = open(gated(presence(rows))).joinedTo(kind, node);
             case Subquery.Any nested -> {
                 Subquery.Any any = nested.map(this::value);
-                Opened rows = open(any.rows());
+                Opened rows = open(gated(any.rows()));
                 node = rows.and(any.comparisons()).joinedTo(kind, node);
                 if (!wanted) {
                     // NOT IN also drops a row that matches nothing but might match a NULL.
@@ -120,17 +169,17 @@ public final class Unnester {
         }
     }
 
-    private Expr join(Subquery subquery) {
+    private List<Expr> join(Subquery subquery) {
         return switch (subquery) {
-            case Subquery.Scalar(Node rows) -> scalar(gatedIfCorrelated(rows));
-            case Subquery.Exists(Node rows) -> exists(open(gatedIfCorrelated(presence(rows))));
+            case Subquery.Scalar scalar -> onlyRow(gated(scalar.rows()));
+            case Subquery.Exists(Node rows) -> List.of(exists(open(gated(presence(rows)))));
             case Subquery.Any nested -> {
                 Subquery.Any any = nested.map(this::value);
                 Opened rows = open(gated(any.rows()));
                 Expr matches = exists(rows.and(any.comparisons()));
                 Expr mightMatch = mightMatch(rows, any);
                 Expr unknown = new Expr.Literal(Type.BOOLEAN, null);
-                yield Exprs.call(Op.CASE, Type.BOOLEAN, matches, Expr.TRUE, mightMatch, unknown, Expr.FALSE);
+                yield List.of(Exprs.call(Op.CASE, Type.BOOLEAN, matches, Expr.TRUE, mightMatch, unknown, Expr.FALSE));
             }
         };
     }
@@ -157,24 +206,27 @@ public final class Unnester {
         return Exprs.compare(Op.GT, counts.resultOrEmpty(0, count), new Expr.Literal(Type.BIGINT, 0L));
     }
 
-    private Expr scalar(Node rows) {
-        Ref column = rows.columns().getFirst();
+    private List<Expr> onlyRow(Node rows) {
         if (rows instanceof Node.Project project
                 && project.input() instanceof Node.Aggregate total
                 && total.groupBy().isEmpty()) {
-            return total(total, project.values().getFirst());
+            return total(total, project.values());
         }
         // A second row is an error only for the outer rows that use the value, so it is counted here and raised there.
-        AggregateCall any =
-                new AggregateCall(AggregateCall.Kind.ANY_VALUE, column.type(), List.of(column.index()), false, -1);
-        List<Ref> results = List.of(workspace.fresh(Type.BIGINT), workspace.fresh(column.type()));
+        Ref count = workspace.fresh(Type.BIGINT);
+        List<Ref> values = Lists.map(rows.columns(), column -> workspace.fresh(column.type()));
+        List<AggregateCall> any = Lists.map(
+                rows.columns(),
+                column -> new AggregateCall(
+                        AggregateCall.Kind.ANY_VALUE, column.type(), List.of(column.index()), false, -1));
         return total(
-                new Node.Aggregate(rows, List.of(), List.of(COUNT_ROWS, any), results),
-                Exprs.call(Op.ONLY_ROW, column.type(), results.get(0), results.get(1)));
+                new Node.Aggregate(
+                        rows, List.of(), Lists.concat(List.of(COUNT_ROWS), any), Lists.concat(List.of(count), values)),
+                Lists.map(values, value -> Exprs.call(Op.ONLY_ROW, value.type(), count, value)));
     }
 
-    /** Joins an aggregate that gives one row for each outer row, and returns a value computed from its results. */
-    private Expr total(Node.Aggregate total, Expr value) {
+    /** Joins an aggregate that gives one row for each outer row, and returns values computed from its results. */
+    private List<Expr> total(Node.Aggregate total, List<Expr> values) {
         Keyed keyed =
                 decorrelator(workspace.reads(total), workspace.isFragile(total)).openByKeys(total.input());
         List<Ref> results = workspace.fresh(total.results());
@@ -182,7 +234,7 @@ public final class Unnester {
         List<Expr> orEmpty = IntStream.range(0, results.size())
                 .mapToObj(call -> total.resultOrEmpty(call, results.get(call)))
                 .toList();
-        return Terms.replace(value, total.results(), orEmpty);
+        return Lists.map(values, value -> Terms.replace(value, total.results(), orEmpty));
     }
 
     private void joinGroups(Node.Aggregate groups, Keyed keyed) {
@@ -195,15 +247,11 @@ public final class Unnester {
         return decorrelator(workspace.reads(rows), workspace.isFragile(rows)).open(rows);
     }
 
-    /** A subquery that reads no outer value and gives one row needs no gate: its error is raised only where it is used. */
-    private Node gatedIfCorrelated(Node rows) {
-        return workspace.reads(rows).intersects(Terms.variables(node.columns())) ? gated(rows) : rows;
-    }
-
     private Node gated(Node rows) {
-        return guards.isEmpty() || !workspace.isFragile(rows)
-                ? rows
-                : guards.gate(workspace, rows, outerRows(new BitSet(), guards));
+        boolean guarded = !guards.isEmpty() || narrowing != Narrowing.NONE;
+        return guarded && workspace.isFragile(rows)
+                ? guards.gate(workspace, rows, outerRows(new BitSet(), guards, true))
+                : rows;
     }
 
     /**
@@ -216,16 +264,17 @@ public final class Unnester {
                 ? guards
                 : new Guards(Lists.filter(
                         guards.conditions(), guard -> !Terms.reads(guard, gained) && !Terms.isFragile(guard)));
-        return new Decorrelator(workspace, applied.filter(outerRows(needed, applied)));
+        return new Decorrelator(workspace, applied.filter(outerRows(needed, applied, fragile)));
     }
 
     /**
-     * The rows from before any subquery was joined are cheaper, and nearly always do. But a guard that can fail may count on
-     * an earlier subquery to have dropped some.
+     * The rows from before any subquery was joined are cheaper, and nearly always do. But a subquery or a guard that can
+     * fail may count on an earlier subquery to have dropped some.
      */
-    private Node outerRows(BitSet needed, Guards applied) {
+    private Node outerRows(BitSet needed, Guards applied, boolean fragile) {
         BitSet gained = gained();
         boolean baseWillDo = !gained.intersects(needed)
+                && !(fragile && narrowing == Narrowing.SINCE_BASE)
                 && applied.conditions().stream()
                         .noneMatch(guard -> Terms.reads(guard, gained) || Terms.isFragile(guard));
         return baseWillDo ? base : node;

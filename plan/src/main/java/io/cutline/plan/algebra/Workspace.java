@@ -7,11 +7,13 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.typing.Instants;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** The variables of one statement, and its subqueries. Until it is joined, a subquery is a variable in an expression. */
 public final class Workspace {
@@ -20,6 +22,8 @@ public final class Workspace {
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
     private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
+    private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Instants instants = new Instants();
     private int variables;
 
@@ -50,9 +54,10 @@ public final class Workspace {
 
     /** The variable that stands for this subquery's value: the same one each time. */
     public Ref standIn(Subquery subquery) {
-        Type type = subquery instanceof Subquery.Scalar(Node rows)
-                ? rows.columns().getFirst().type()
-                : Type.BOOLEAN;
+        List<Ref> columns = subquery instanceof Subquery.Scalar(Node rows, int column)
+                ? List.of(rows.columns().get(column))
+                : subquery.rows().columns();
+        Type type = subquery instanceof Subquery.Scalar ? columns.getFirst().type() : Type.BOOLEAN;
         for (Map.Entry<Integer, Subquery> known : subqueries.entrySet()) {
             if (known.getValue().equals(subquery)) {
                 return new Ref(known.getKey(), type);
@@ -60,7 +65,7 @@ public final class Workspace {
         }
         Ref variable = fresh(type);
         subqueries.put(variable.index(), subquery);
-        return instants.define(variable, subquery.rows().columns());
+        return instants.define(variable, columns);
     }
 
     public Optional<Subquery> subquery(Expr expr) {
@@ -98,18 +103,36 @@ public final class Workspace {
         return known;
     }
 
-    /** Says that a tree reads these variables from its own copy of the outer rows, and so is not correlated by them. */
-    void noteCopy(Node node, BitSet outerVariables) {
-        BitSet others = (BitSet) reads(node).clone();
-        others.andNot(outerVariables);
-        reads.put(node, others);
+    /** Whether every run of a tree gives the very same rows. */
+    boolean isRepeatable(Node node) {
+        Boolean known = repeatable.get(node);
+        if (known == null) {
+            known = node.isRepeatable() && node.inputs().stream().allMatch(this::isRepeatable);
+            repeatable.put(node, known);
+        }
+        return known;
     }
 
-    /** The variables that a tree reads, its own among them. The caller must not change the set. */
+    /** Says that all uses of a tree must see the same rows, wherever in the statement they are. */
+    public void pin(Node node) {
+        if (!isRepeatable(node) && pinned.add(node)) {
+            node.inputs().forEach(this::pin);
+        }
+    }
+
+    /** Whether a copy that was rewritten for one use might disagree with the other uses. */
+    boolean isPinned(Node node) {
+        return pinned.contains(node);
+    }
+
+    /** The variables of enclosing queries that a tree reads. The caller must not change the set. */
     BitSet reads(Node node) {
         BitSet known = reads.get(node);
         if (known == null) {
             known = Terms.variables(node.expressions());
+            for (Node input : node.inputs()) {
+                known.andNot(Terms.variables(input.columns()));
+            }
             for (Node input : node.inputs()) {
                 known.or(reads(input));
             }

@@ -89,7 +89,12 @@ public final class PhysicalPlanner {
     private Pipeline join(Plan.Join join, List<DynamicFilter> onLeft, List<DynamicFilter> onRight) {
         Estimate left = estimates.of(join.left(), onLeft);
         Estimate right = estimates.of(join.right(), onRight);
-        boolean leftDrives = left.rows() < right.rows();
+        // The right side of such a join is read up to its first row, and without one the left must not run: it may
+        // fail.
+        boolean gate = join.kind() == Plan.Join.Kind.SEMI
+                && join.keys().isEmpty()
+                && join.residual().equals(Expr.TRUE);
+        boolean leftDrives = !gate && left.rows() < right.rows();
         Expr residual = binding.bind(join.residual());
         List<BuildKey> tableKeys = join.keys().stream()
                 .map(key -> new BuildKey(leftDrives ? key.left() : key.right(), key.nullsMatch()))

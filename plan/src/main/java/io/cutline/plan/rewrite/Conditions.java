@@ -153,7 +153,7 @@ final class Conditions {
         return Optional.empty();
     }
 
-    private static boolean readsOnly(Expr expr, BitSet columns) {
+    static boolean readsOnly(Expr expr, BitSet columns) {
         BitSet read = Exprs.columns(expr);
         return !read.isEmpty() && read.stream().allMatch(columns::get);
     }

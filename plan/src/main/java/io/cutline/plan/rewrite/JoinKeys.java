@@ -5,6 +5,7 @@ import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.logical.Plan;
 import io.cutline.plan.logical.Plan.Join.Kind;
 import java.util.ArrayList;
@@ -32,7 +33,9 @@ final class JoinKeys {
             Conditions.asKey(conjunct, leftSide.span, rightSide.span)
                     .ifPresentOrElse(
                             key -> keys.add(new Plan.Join.Key(
-                                    leftSide.key(key.arg(0)), rightSide.key(key.arg(1)), key.op() == Op.NOT_DISTINCT)),
+                                    leftSide.key(key.arg(0), residual),
+                                    rightSide.key(key.arg(1), residual),
+                                    key.op() == Op.NOT_DISTINCT)),
                             () -> residual.add(conjunct));
         }
         int added = leftSide.values.size() - leftWidth;
@@ -59,8 +62,13 @@ final class JoinKeys {
             span.set(start, start + values.size());
         }
 
-        int key(Expr overJoin) {
-            Expr value = Exprs.remap(overJoin, column -> column - start);
+        /** A key is computed for every row, so one that is fragile takes along the earlier conditions on its side alone. */
+        int key(Expr overJoin, List<Expr> earlier) {
+            List<Expr> guards = Lists.filter(earlier, condition -> Conditions.readsOnly(condition, span));
+            Expr guarded = guards.isEmpty() || !Terms.isFragile(overJoin)
+                    ? overJoin
+                    : Terms.onlyIf(Exprs.and(guards), overJoin);
+            Expr value = Exprs.remap(guarded, column -> column - start);
             if (!values.contains(value)) {
                 values.add(value);
             }

@@ -9,6 +9,7 @@ import java.util.List;
 /** Plans a bound query. */
 public final class LogicalPlanner {
     private final Sharing sharing;
+    private final Trimmer trimmer = new Trimmer();
     private final List<Plan> subqueries = new ArrayList<>();
     private final IdentityHashMap<Node, Integer> subqueryNumbers = new IdentityHashMap<>();
     private final List<Plan> shared = new ArrayList<>();
@@ -21,7 +22,11 @@ public final class LogicalPlanner {
     /** A large statement needs a deep stack. */
     public static Plan plan(Node query) {
         LogicalPlanner planner = new LogicalPlanner(query);
-        Plan body = planner.planTree(query);
+        Plan body = planner.trimmer.trim(planner.planTree(query));
+        // A shared plan reads only those before it, so what is wanted of each is known by its turn.
+        for (int id = planner.shared.size() - 1; id >= 0; id--) {
+            planner.shared.set(id, planner.trimmer.trimShared(id, planner.shared.get(id)));
+        }
         return planner.subqueries.isEmpty() && planner.shared.isEmpty()
                 ? body
                 : new Plan.With(planner.subqueries, planner.shared, body);
@@ -29,7 +34,7 @@ public final class LogicalPlanner {
 
     private int subqueryNumber(Node node) {
         if (!subqueryNumbers.containsKey(node)) {
-            Plan plan = planTree(node);
+            Plan plan = trimmer.trim(planTree(node));
             subqueryNumbers.put(node, subqueries.size());
             subqueries.add(plan);
         }
@@ -46,6 +51,6 @@ public final class LogicalPlanner {
     }
 
     private Plan planTree(Node tree) {
-        return Trimmer.trim(new PredicatePushdown(sharing, this::reference, this::subqueryNumber).root(tree));
+        return new PredicatePushdown(sharing, this::reference, this::subqueryNumber).root(tree);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToIntFunction;
@@ -47,8 +48,12 @@ final class PredicatePushdown {
         }
     }
 
-    /** An input of a join. It is planned once it is known which conditions it can take. */
-    private record Input(BitSet variables, Function<List<Expr>, Planned> where) {}
+    /**
+     * An input of a join. It is planned once it is known which conditions it can take.
+     *
+     * @param isDomain whether it may be the outer values of a subquery, whose join says which rows the subquery reaches
+     */
+    private record Input(BitSet variables, boolean isDomain, Function<List<Expr>, Planned> where) {}
 
     private final Sharing sharing;
     private final Function<Node, Plan> reference;
@@ -71,7 +76,20 @@ final class PredicatePushdown {
 
     /** The rows of the node that meet all the conditions. */
     private Planned plan(Node node, List<Expr> conditions) {
-        return sharing.isShared(node) ? leaf(node, reference.apply(node), conditions) : operator(node, conditions);
+        if (!sharing.isShared(node)) {
+            return operator(node, conditions);
+        }
+        return sharing.isConstant(node)
+                ? project(below -> operator(Node.oneRow(), below), subresults(node), node.columns(), conditions)
+                : leaf(node, reference.apply(node), conditions);
+    }
+
+    private List<Expr> subresults(Node constant) {
+        int number = subqueryNumber.applyAsInt(constant);
+        List<Ref> columns = constant.columns();
+        return Lists.map(
+                Trimmer.first(columns.size()),
+                i -> new Expr.Subresult(number, i, columns.get(i).type()));
     }
 
     private Planned operator(Node node, List<Expr> conditions) {
@@ -93,6 +111,7 @@ final class PredicatePushdown {
                         input(join.right()),
                         Exprs.conjuncts(Conditions.factored(join.condition())),
                         conditions);
+            case Node.Gate gate -> operator(gate.asJoin(), conditions);
             case Node.Project project ->
                 project(below -> plan(project.input(), below), project.values(), project.columns(), conditions);
             case Node.Aggregate aggregate -> aggregate(aggregate, conditions);
@@ -102,7 +121,9 @@ final class PredicatePushdown {
     }
 
     private Input input(Node node) {
-        return new Input(Terms.variables(node.columns()), conditions -> plan(node, conditions));
+        boolean isDomain =
+                node instanceof Node.Aggregate distinct && distinct.calls().isEmpty();
+        return new Input(Terms.variables(node.columns()), isDomain, conditions -> plan(node, conditions));
     }
 
     private static Planned leaf(Node node, Plan plan, List<Expr> conditions) {
@@ -129,11 +150,8 @@ final class PredicatePushdown {
         product.inputs().forEach(input -> columns.addAll(input.columns()));
         List<Expr> values = new ArrayList<>(columns);
         for (Node subquery : product.constants()) {
-            int number = subqueryNumber.applyAsInt(subquery);
-            for (int i = 0; i < subquery.columns().size(); i++) {
-                columns.add(subquery.columns().get(i));
-                values.add(new Expr.Subresult(number, i, columns.getLast().type()));
-            }
+            columns.addAll(subquery.columns());
+            values.addAll(subresults(subquery));
         }
         return project(joined.where(), values, columns, conditions);
     }
@@ -141,7 +159,10 @@ final class PredicatePushdown {
     private static Input crossJoin(Input left, Input right) {
         BitSet both = (BitSet) left.variables().clone();
         both.or(right.variables());
-        return new Input(both, conditions -> join(Kind.INNER, left, right, List.of(), conditions));
+        return new Input(
+                both,
+                left.isDomain() || right.isDomain(),
+                conditions -> join(Kind.INNER, left, right, List.of(), conditions));
     }
 
     /**
@@ -162,10 +183,14 @@ final class PredicatePushdown {
         List<Expr> matching = new ArrayList<>();
         List<Expr> after = new ArrayList<>();
         boolean dropsUnmatchedLeft = kind == Kind.INNER || kind == Kind.SEMI;
+        // What is fragile does not sink past a join that a subquery became, which may be all that keeps a row from it.
+        boolean ofSubquery = kind == Kind.SEMI || kind == Kind.ANTI || left.isDomain() || right.isDomain();
+        BiPredicate<Expr, Input> sinksPast = (condition, other) ->
+                !Terms.reads(condition, other.variables()) && !(ofSubquery && Terms.isFragile(condition));
         for (Expr condition : kind == Kind.INNER ? Lists.concat(on, above) : on) {
-            if (dropsUnmatchedLeft && !Terms.reads(condition, right.variables())) {
+            if (dropsUnmatchedLeft && sinksPast.test(condition, right)) {
                 toLeft.add(condition);
-            } else if (kind != Kind.FULL && !Terms.reads(condition, left.variables())) {
+            } else if (kind != Kind.FULL && sinksPast.test(condition, left)) {
                 toRight.add(condition);
             } else {
                 matching.add(condition);
@@ -173,7 +198,7 @@ final class PredicatePushdown {
         }
         if (kind != Kind.INNER) {
             for (Expr condition : above) {
-                (kind == Kind.FULL || Terms.reads(condition, right.variables()) ? after : toLeft).add(condition);
+                (kind != Kind.FULL && sinksPast.test(condition, right) ? toLeft : after).add(condition);
             }
         }
         return filter(hashJoin(kind, left.where().apply(toLeft), right.where().apply(toRight), matching), after);

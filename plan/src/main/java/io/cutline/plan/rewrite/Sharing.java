@@ -1,7 +1,5 @@
 package io.cutline.plan.rewrite;
 
-import io.cutline.core.data.Type;
-import io.cutline.core.expr.AggregateCall;
 import io.cutline.plan.algebra.Node;
 import java.util.IdentityHashMap;
 
@@ -17,6 +15,7 @@ final class Sharing {
     private final IdentityHashMap<Node, Integer> parents = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Long> sizes = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Integer> uses = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, Boolean> readers = new IdentityHashMap<>();
 
     Sharing(Node root) {
         countParents(root);
@@ -29,11 +28,18 @@ final class Sharing {
 
     /** Whether it can run by itself, before the rest: it gives one row, and reads nothing that the rest must agree with. */
     boolean isConstant(Node node) {
-        return node instanceof Node.Aggregate total && total.groupBy().isEmpty() && !readsShared(node);
+        return node instanceof Node.Aggregate total && total.groupBy().isEmpty() && !readsShared(total.input());
     }
 
+    /** A constant is run once as it is, and anything may read it. */
     private boolean readsShared(Node node) {
-        return isShared(node) || node.inputs().stream().anyMatch(this::readsShared);
+        Boolean known = readers.get(node);
+        if (known == null) {
+            known = (isShared(node) && !isConstant(node))
+                    || node.inputs().stream().anyMatch(this::readsShared);
+            readers.put(node, known);
+        }
+        return known;
     }
 
     private void countParents(Node node) {
@@ -71,15 +77,15 @@ final class Sharing {
         return size;
     }
 
-    /** A LIMIT may break ties either way, and a sum of doubles depends on the order in which rows arrive. */
-    private static boolean isRepeatable(Node node) {
-        return switch (node) {
-            case Node.Sort sort -> !sort.dropsRows();
-            case Node.Aggregate aggregate ->
-                aggregate.calls().stream()
-                        .noneMatch(call -> call.type() == Type.DOUBLE
-                                && (call.kind() == AggregateCall.Kind.SUM || call.kind() == AggregateCall.Kind.AVG));
-            default -> true;
-        };
+    /** A filter over rows that must be run once is run with them, so that it still keeps some from what could fail. */
+    private boolean isRepeatable(Node node) {
+        Node source = node;
+        if (node instanceof Node.Filter) {
+            while ((source instanceof Node.Filter || source instanceof Node.Project)
+                    && parents.get(source.inputs().getFirst()) == 1) {
+                source = source.inputs().getFirst();
+            }
+        }
+        return source.isRepeatable();
     }
 }

@@ -10,8 +10,10 @@ import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.logical.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Drops the columns that nothing reads, and the projections that only move columns. */
@@ -36,10 +38,29 @@ final class Trimmer {
         }
     }
 
-    private Trimmer() {}
+    private record SharedColumn(int id, int column) {}
 
-    static Plan trim(Plan plan) {
+    private final Set<SharedColumn> wantedOfShared = new HashSet<>();
+
+    Plan trim(Plan plan) {
         return exactly(plan, first(plan.types().size()));
+    }
+
+    /** Once all that read a shared plan are trimmed. Its columns keep their places, but those that none wants are NULL. */
+    Plan trimShared(int id, Plan plan) {
+        List<Type> types = plan.types();
+        List<Integer> wanted =
+                Lists.filter(first(types.size()), column -> wantedOfShared.contains(new SharedColumn(id, column)));
+        Plan trimmed = exactly(plan, wanted);
+        return wanted.size() == types.size()
+                ? trimmed
+                : new Plan.Project(
+                        trimmed,
+                        Lists.map(
+                                first(types.size()),
+                                column -> wanted.contains(column)
+                                        ? new Ref(wanted.indexOf(column), types.get(column))
+                                        : new Expr.Literal(types.get(column), null)));
     }
 
     static List<Integer> first(int count) {
@@ -57,13 +78,13 @@ final class Trimmer {
                 : new Plan.Project(plan, Lists.map(columns, column -> new Ref(column, types.get(column))));
     }
 
-    private static Plan exactly(Plan plan, List<Integer> columns) {
+    private Plan exactly(Plan plan, List<Integer> columns) {
         Trimmed trimmed = trim(plan, columns);
         return pick(trimmed.plan(), Lists.map(columns, trimmed::at));
     }
 
     /** The wanted columns may repeat. Where it costs nothing, they come out in the order asked for. */
-    private static Trimmed trim(Plan plan, List<Integer> columns) {
+    private Trimmed trim(Plan plan, List<Integer> columns) {
         List<Integer> wanted = columns.stream().distinct().toList();
         return switch (plan) {
             case Plan.Scan scan -> {
@@ -96,12 +117,15 @@ final class Trimmer {
             case Plan.UnionAll union ->
                 new Trimmed(new Plan.UnionAll(Lists.map(union.inputs(), arm -> exactly(arm, wanted))), wanted);
             // Its other uses may want other columns.
-            case Plan.Shared shared -> new Trimmed(shared, first(shared.types().size()));
+            case Plan.Shared shared -> {
+                wanted.forEach(column -> wantedOfShared.add(new SharedColumn(shared.id(), column)));
+                yield new Trimmed(shared, first(shared.types().size()));
+            }
             case Plan.With _ -> throw new IllegalArgumentException("each part is trimmed by itself");
         };
     }
 
-    private static Trimmed project(Plan.Project project, List<Integer> wanted) {
+    private Trimmed project(Plan.Project project, List<Integer> wanted) {
         List<Expr> values = Lists.map(wanted, project.columns()::get);
         Trimmed input = trim(project.input(), plus(List.of(), values));
         if (!values.stream().allMatch(Ref.class::isInstance)) {
@@ -113,7 +137,7 @@ final class Trimmer {
         return new Trimmed(input.plan(), positions);
     }
 
-    private static Trimmed join(Plan.Join join, List<Integer> wanted) {
+    private Trimmed join(Plan.Join join, List<Integer> wanted) {
         int leftWidth = join.left().types().size();
         List<Integer> read = plus(wanted, List.of(join.residual()));
         Trimmed left = trim(
@@ -135,7 +159,7 @@ final class Trimmer {
                 positions);
     }
 
-    private static Trimmed aggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
+    private Trimmed aggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
         int groups = aggregate.groupBy().size();
         List<Integer> results =
                 wanted.stream().filter(column -> column >= groups).sorted().toList();
@@ -155,7 +179,7 @@ final class Trimmer {
                 Lists.concat(first(groups), results));
     }
 
-    private static Trimmed groupLimit(Plan.GroupLimit limit, List<Integer> wanted) {
+    private Trimmed groupLimit(Plan.GroupLimit limit, List<Integer> wanted) {
         List<Integer> read = Lists.concat(limit.groupBy(), Lists.map(limit.keys(), SortKey::column));
         Trimmed input = trim(limit.input(), Lists.concat(wanted, read));
         return input.under(new Plan.GroupLimit(

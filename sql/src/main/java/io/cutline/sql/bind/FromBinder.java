@@ -171,29 +171,17 @@ final class FromBinder {
     private Node joined(JoinType type, Node left, Node right, Expr condition) {
         return switch (type) {
             case INNER -> Unnester.filter(workspace, Unnester.lateral(workspace, Kind.INNER, left, right), condition);
-            case LEFT -> matched(Kind.LEFT, left, right, condition);
-            case RIGHT -> matched(Kind.LEFT, right, left, condition);
-            case FULL -> full(left, right, condition);
+            case LEFT -> leftJoin(left, right, condition);
+            case RIGHT -> leftJoin(right, left, condition);
+            case FULL ->
+                workspace.hasSubquery(condition)
+                        ? Unnester.fullJoin(workspace, left, right, condition)
+                        : new Node.Join(Kind.FULL, left, right, condition);
         };
     }
 
     /** The condition becomes a filter on the right side that reads the left, which gives its subqueries rows to join. */
-    private Node matched(Kind kind, Node left, Node right, Expr condition) {
-        return Unnester.lateral(workspace, kind, left, Unnester.filter(workspace, right, condition));
-    }
-
-    /** With a subquery in its condition, a full join is a left join and then the right rows that match nothing. */
-    private Node full(Node left, Node right, Expr condition) {
-        if (!workspace.hasSubquery(condition)) {
-            return new Node.Join(Kind.FULL, left, right, condition);
-        }
-        List<Ref> columns = Lists.concat(left.columns(), right.columns());
-        List<Expr> padded = Lists.concat(
-                Lists.map(left.columns(), column -> new Expr.Literal(column.type(), null)), right.columns());
-        return new Node.Union(
-                columns,
-                List.of(
-                        workspace.project(matched(Kind.LEFT, left, right, condition), columns),
-                        workspace.project(matched(Kind.ANTI, right, left, condition), padded)));
+    private Node leftJoin(Node left, Node right, Expr condition) {
+        return Unnester.lateral(workspace, Kind.LEFT, left, Unnester.filter(workspace, right, condition));
     }
 }

@@ -6,7 +6,6 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
-import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
@@ -104,10 +103,8 @@ final class Grouping {
     }
 
     /** {@code sum(a / b) FILTER (WHERE b <> 0)} must not divide by zero. */
-    private static Expr admitted(Expr arg, Expr filter) {
-        return filter == null || !Exprs.canFail(arg)
-                ? arg
-                : Exprs.call(Op.CASE, arg.type(), filter, arg, new Expr.Literal(arg.type(), null));
+    private Expr admitted(Expr arg, Expr filter) {
+        return filter == null || !(Exprs.canFail(arg) || workspace.hasSubquery(arg)) ? arg : Terms.onlyIf(filter, arg);
     }
 
     /** From the top down, since one key may hold another. */

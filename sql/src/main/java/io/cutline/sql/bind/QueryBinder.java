@@ -71,6 +71,7 @@ final class QueryBinder {
         for (Query.With with : definitions) {
             Output output = query(with.query(), scope);
             Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
+            workspace.pin(named.rows());
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ALIAS,

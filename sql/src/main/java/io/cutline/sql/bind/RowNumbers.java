@@ -62,6 +62,6 @@ final class RowNumbers {
         Workspace workspace = binder.workspace();
         var all = new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
         Node counted = new Node.Aggregate(rows, List.of(), List.of(all), List.of(workspace.fresh(Type.BIGINT)));
-        return workspace.standIn(new Subquery.Scalar(workspace.project(counted, counted.columns())));
+        return workspace.standIn(new Subquery.Scalar(workspace.project(counted, counted.columns()), 0));
     }
 }

@@ -230,14 +230,14 @@ final class TermBinder {
             throw ErrorCode.SYNTAX_ERROR.error("subquery must return only one column");
         }
 
-        return standIn(new Subquery.Scalar(output.rows()));
+        return standIn(new Subquery.Scalar(output.rows(), 0));
     }
 
     private List<Expr> onlyRow(Term.Scalar scalar) {
         Node rows = subquery(scalar.query()).rows();
-        return Lists.map(
-                rows.columns(),
-                column -> standIn(new Subquery.Scalar(binder.workspace().project(rows, List.of(column)))));
+        return IntStream.range(0, rows.columns().size())
+                .mapToObj(column -> standIn(new Subquery.Scalar(rows, column)))
+                .toList();
     }
 
     /** A comparison holds for ALL rows unless its opposite holds for ANY. */

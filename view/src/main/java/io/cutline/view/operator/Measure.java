@@ -35,7 +35,7 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
         // Equal keys can print differently, as 1.0 and 1.00 do, and a group must not be named after a row that has
         // gone.
         for (Expr key : Rewrites.refs(types, aggregate.groupBy())) {
-            if (hasSpellings(key.type())) {
+            if (key.type().hasSpellings()) {
                 measures.add(spelling(key));
             }
         }
@@ -57,20 +57,16 @@ record Measure(Expr value, List<Seed> seeds, Function<List<Object>, RetractableA
     /** Whether its rows cannot depend on the order of its input. */
     static boolean isRepeatable(Plan.Aggregate aggregate) {
         List<Type> types = aggregate.input().types();
-        return aggregate.groupBy().stream().map(types::get).noneMatch(Measure::hasSpellings)
+        return aggregate.groupBy().stream().map(types::get).noneMatch(Type::hasSpellings)
                 && aggregate.calls().stream().allMatch(call -> switch (call.kind()) {
                     case COUNT, BOOL_AND, BOOL_OR -> true;
-                    case MIN, MAX -> !hasSpellings(call.type());
+                    case MIN, MAX -> !call.type().hasSpellings();
                     case SUM, AVG ->
                         call.type() != Type.DOUBLE
                                 && !(call.distinct()
-                                        && hasSpellings(valueOf(call, types).type()));
+                                        && valueOf(call, types).type().hasSpellings());
                     case ANY_VALUE -> false;
                 });
-    }
-
-    private static boolean hasSpellings(Type type) {
-        return type == Type.DOUBLE || type == Type.NUMERIC || type == Type.INTERVAL;
     }
 
     private static boolean isSum(AggregateCall call) {

@@ -1,0 +1,98 @@
+package io.cutline.acceptance.sql;
+
+import io.cutline.acceptance.sql.Comparison.Verdict;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A subquery fails only for the rows that reach it: each way to fail, behind each kind of guard, wherever it may stand. */
+@ExtendWith(Twins.Shared.class)
+class GuardedSubqueriesTest {
+    private static final String TABLES = """
+            CREATE TABLE t (id int, n int, s varchar, big bigint);
+            INSERT INTO t VALUES (0, 0, 'none', 1099511627776), (1, 1, '2', 4), (2, 2, '7', 5);
+            CREATE TABLE u (id int, v int);
+            INSERT INTO u VALUES (0, 2), (1, 4)
+            """;
+
+    /** Conditions that fail for the first row of {@code t} alone. */
+    private static final List<String> FAIL_FOR_ONE = List.of(
+            "(SELECT max(w.v / t.n) FROM u w) > 2",
+            "(SELECT count(*) FROM u w WHERE w.v = t.s::int) > 0",
+            "(SELECT count(*) FROM u w WHERE w.v = t.big::int) > 0",
+            "(SELECT count(*) FROM u w WHERE w.v < 6 / t.n) > 1",
+            "(SELECT count(*) FROM t w WHERE w.id = t.id AND 2 / w.n > 1) > 0",
+            "(SELECT w.id FROM u w WHERE w.id >= t.n) = 1",
+            "(SELECT 2 / t.n) > 1",
+            "(SELECT count(*) FROM u w WHERE 2 / t.n > 1 AND w.v > t.id) > 0",
+            "EXISTS (SELECT FROM u w WHERE w.v = 4 / t.n)",
+            "EXISTS (SELECT FROM u w WHERE 2 / t.n > 1)",
+            "EXISTS (SELECT FROM t w WHERE w.id = t.id AND 2 / w.n > 1 OFFSET 0)",
+            "2 IN (SELECT w.v / t.n FROM u w)",
+            "2 NOT IN (SELECT 2 / w.n FROM t w WHERE w.id = t.id)");
+
+    /** Conditions that fail for any row. */
+    private static final List<String> FAIL_FOR_ALL = List.of(
+            "(SELECT sum(2::float8 / w.n) FROM t w) > t.id",
+            "(SELECT count(*) FROM t w WHERE w.s::int = t.id) > 0",
+            "(SELECT max(w.v / ?{int 0}) FROM u w WHERE w.id = t.id) > 0",
+            "t.id NOT IN (SELECT 2 / w.n FROM t w)",
+            "t.id NOT IN (SELECT 2 / w.n FROM t w LIMIT 3)",
+            "(WITH r AS (SELECT 2 / n AS q FROM t LIMIT 3) SELECT count(*) FROM r x, r y WHERE x.q = y.q) > t.id",
+            "t.id NOT IN (WITH r AS (SELECT min(2.0 / n) AS q FROM t GROUP BY id) SELECT x.q FROM r x, r y)");
+
+    private static final List<String> PLACES = List.of(
+            "SELECT id, CASE WHEN {guard} THEN {risk} END FROM t",
+            "SELECT id, NOT ({guard}) OR {risk} FROM t",
+            "SELECT id FROM t WHERE {guard} AND {risk}",
+            "SELECT count({risk}) FILTER (WHERE {guard}) FROM t",
+            "SELECT t.id, u.id FROM t LEFT JOIN u ON u.id > 0 AND CASE WHEN {guard} THEN {risk} END",
+            "SELECT t.id, u.id FROM t FULL JOIN u ON u.id = t.id AND CASE WHEN {guard} THEN {risk} END",
+            "SELECT id, (SELECT CASE WHEN {guard} THEN {risk} END) FROM t",
+            "SELECT id, CASE WHEN {guard} THEN {risk} END, (SELECT count(*) FROM u WHERE u.id = t.id) FROM t",
+            "SELECT id, CASE WHEN {guard} THEN (SELECT count(*) FROM u WHERE {risk}) END FROM t",
+            "SELECT id, x FROM t, LATERAL (SELECT CASE WHEN {guard} THEN {risk} END FROM u) d (x)",
+            "SELECT n, count(*) FROM t GROUP BY id, n, s, big HAVING {guard} AND {risk}",
+            "SELECT id, (SELECT count(*) FROM u WHERE {guard} AND {risk}) FROM t");
+
+    private static final List<String> OTHERS = List.of(
+            "SELECT id, (SELECT count(*) FROM u WHERE t.s ~ '^[0-9]+$' AND u.v = t.s::int) FROM t",
+            "SELECT id FROM t WHERE n IN (SELECT 1) AND id >= (SELECT min(u.v / t.n) FROM u)",
+            "SELECT id, CASE WHEN n = 1 THEN (SELECT count(*) FROM u WHERE u.v = t.big * t.big) END FROM t",
+            "SELECT id, CASE WHEN n <> 0 THEN EXISTS (SELECT FROM t w WHERE w.id = t.id AND 2 / w.n > 1) END FROM t",
+            // Rows that are run once for all their uses still take the filter above them, and drop what nothing reads.
+            "SELECT (SELECT count(*) FROM u WHERE v > m) FROM (SELECT n, min(2.0 / n) m FROM t GROUP BY n) g WHERE n <> 0",
+            "SELECT (SELECT count(*) FROM u WHERE v > m) FROM (SELECT min(n * 1.0) m, sum(2 / n) FROM t GROUP BY id) g",
+            "SELECT (SELECT count(*) FROM u WHERE v > g.q)"
+                    + " FROM (SELECT CASE WHEN id < 0 THEN (SELECT min(2.0 / n) FROM t) END q FROM u) g");
+
+    @Test
+    void noSubqueryFailsForARowThatDoesNotReachIt(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        List<Query> queries = Stream.of(
+                        statements("t.n <> 0", FAIL_FOR_ONE),
+                        statements("(SELECT count(*) FROM u g WHERE g.id < t.n) > 0", FAIL_FOR_ONE),
+                        statements("t.n < 0", FAIL_FOR_ALL),
+                        statements("(SELECT count(*) FROM u g WHERE g.id < t.n) > 5", FAIL_FOR_ALL),
+                        OTHERS.stream())
+                .flatMap(statements -> statements.map(Query::of))
+                .toList();
+
+        List<Comparison> results = twins.compare(queries);
+
+        // PostgreSQL reorders the parts of a WHERE by their cost, and so fails a few of these itself.
+        List<Comparison> judged = results.stream()
+                .filter(result ->
+                        result.postgres() instanceof Answer.Rows || result.cutline() instanceof Answer.Failure)
+                .toList();
+        new Report("guarded subqueries", judged).expect(Verdict.WRONG, 0).expect(Verdict.SAME_ROWS, judged.size());
+    }
+
+    private static Stream<String> statements(String guard, List<String> risks) {
+        return PLACES.stream()
+                .flatMap(place -> risks.stream()
+                        .map(risk -> place.replace("{guard}", guard).replace("{risk}", risk)));
+    }
+}

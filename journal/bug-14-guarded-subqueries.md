@@ -1,0 +1,32 @@
+# Guarded subqueries failed for rows that never reached them
+
+**How it showed.** `CASE WHEN n <> 0 THEN (SELECT … / n) END` and its relatives raised a division by zero or a bad cast in six settings where
+PostgreSQL gives rows: `repro/guarded_subquery_raises_error.py`.
+
+**Cause.** A subquery is joined to all the outer rows, so each guard must be carried to whatever can fail in it. Several were not.
+
+| what was missed | fix |
+| --- | --- |
+| A subquery that read only a query further out, or none, was not gated. | Every guarded subquery that can fail is gated. |
+| The earlier parts of a `WHERE` were no guard. | They are, and the subquery's outer values are taken from the rows that they left. |
+| A condition that can fail sank below the join that kept rows from it. | It stays at a semi or anti join, and at a join with a subquery's outer values. |
+| A join's key was computed before the conditions written ahead of it. | A key that can fail takes along those that read its side alone. |
+| A narrowing cast, and a division by a parameter or by 0, did not count as able to fail. | They do. |
+| An aggregate's `FILTER` did not guard a subquery in its argument. | It does. |
+| A gate held only if the estimates made its empty side the table, and not at all over a divided join. | That side is always the table, and is looked at before a join is divided. |
+
+**Tests.** `GuardedSubqueriesTest` crosses twenty ways to fail with two guards and twelve places. Its first 311 statements had 169 answers
+unlike PostgreSQL's before the fix, and now Cutline fails none. PostgreSQL reorders a `WHERE` and fails a few itself; for those the test asks only
+that Cutline gives rows. `PartitionedJoinTest.aJoinBehindAShutGateIsNotRun` covers the divided join. The script passes.
+
+**Cost.** A guarded subquery that can fail reads the outer rows once more, up to the first that reaches it. A condition that can fail no longer
+enters a scan below a semi join, an anti join or a join with a `DISTINCT`. A join on an `OR` that has a narrowing cast is no longer split into hash
+joins, as one with a division never was. None of this was timed. No format or protocol changed.
+
+**Left,** by reading. The outcome is an error, never other rows.
+
+- Once any row reaches a subquery, the parts of it that read no outer value run on all their rows. That includes the inner side of an
+  equality, as in `w.id = t.id AND w.s::int = t.n`.
+- A `WITH` query that [must be run once](bug-09-copies-that-disagree.md) and reads an outer row runs for all those rows, even if it is used only
+  under a guard.
+- Overflow is guarded only in a join's keys and conditions.
