@@ -34,6 +34,7 @@ public final class Memtable extends Part {
     private volatile Document[] documents = new Document[16];
     private volatile int rows;
     private volatile Mapping mapping = Mapping.EMPTY;
+    /** Without the indices of terms, which keep their own count. */
     private volatile long bytes;
 
     public Memtable(ColumnCache cache, int shard, MappingHistory history) {
@@ -59,9 +60,10 @@ public final class Memtable extends Part {
         enter(tombstones.getLast(), ~(tombstones.size() - 1));
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // One thread appends.
     private void enter(Document document, int entry) {
         newest.put(document.idBytes(), entry);
-        bytes = bytes() + BYTES_PER_ENTRY + document.sizeInBytes();
+        bytes += BYTES_PER_ENTRY + document.sizeInBytes();
     }
 
     private Document entry(int entry) {

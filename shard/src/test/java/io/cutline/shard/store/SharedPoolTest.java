@@ -2,6 +2,8 @@ package io.cutline.shard.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -75,5 +77,24 @@ class SharedPoolTest {
             one.put(written, written + 10);
         }
         assertThat(memtables.usedBytes()).isZero();
+    }
+
+    @Test
+    void aMemtablesIndexOfTermsIsCountedOnce() throws IOException {
+        withHeapOf(1 << 30);
+        ChildPool memtables = pool.child(MemoryUse.MEMTABLES);
+        try (OneShard one = new OneShard(folder, limits)) {
+            one.put(1_000, 2_000);
+            long documentBytes = memtables.usedBytes();
+            ScanSpec byId = OneShard.spec(Expr.TRUE, new ScanSpec.Terms(0, Vector.of(Type.TEXT, List.of("d1007"))));
+            assertThat(one.rows(byId, one.shard.maxSeqNo())).hasSize(1);
+            one.background.pass(1);
+            long indexBytes = memtables.usedBytes() - documentBytes;
+            assertThat(indexBytes).isPositive();
+
+            one.put(2_000, 2_100);
+
+            assertThat(memtables.usedBytes()).isEqualTo(documentBytes + indexBytes + documentBytes / 10);
+        }
     }
 }
