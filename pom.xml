@@ -280,6 +280,7 @@
             <systemPropertyVariables>
               <cutline.home>${maven.multiModuleProjectDirectory}</cutline.home>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
+              <tests.hash_seed>1</tests.hash_seed>
             </systemPropertyVariables>
           </configuration>
         </plugin>

@@ -6,6 +6,7 @@ import io.cutline.core.data.LongVector;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.util.Arrays;
 import java.util.List;
@@ -86,7 +87,9 @@ final class KeyIndex {
     static long[] hash(Batch rows) {
         long[] hashOf = new long[rows.rows()];
         for (Vector column : rows.columns()) {
-            Values.hashInto(column, hashOf);
+            for (int row = 0; row < hashOf.length; row++) {
+                hashOf[row] = SeededHash.then(hashOf[row], SeededHash.of(column, row));
+            }
         }
         return hashOf;
     }

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -36,7 +37,7 @@ public final class Dictionary {
     private final AtomicLong roomBytes;
     private final Utf8Values values = new Utf8Values();
     private volatile String[] strings = new String[64];
-    /** As {@link String#hashCode} gives them. */
+    /** As {@link String#hashCode} gives them, for other nodes' Bloom filters. A client can make them collide, so the table has its own. */
     private volatile int[] hashes = new int[64];
 
     private volatile int[] table = new int[128];
@@ -78,7 +79,7 @@ public final class Dictionary {
         for (int from = 0; from < wanted.length; from += AT_ONCE) {
             int to = Math.min(wanted.length, from + AT_ONCE);
             for (int i = from; i < to; i++) {
-                codes[i] = ((String) wanted[i]).hashCode();
+                codes[i] = (int) SeededHash.of((String) wanted[i]);
             }
             guess(codes, from, to, fetched);
             for (int i = from; i < to; i++) {
@@ -99,7 +100,7 @@ public final class Dictionary {
             int to = Math.min(codes.length, from + AT_ONCE);
             for (int i = from; i < to; i++) {
                 some[i - from].copyBytes(source.next());
-                codes[i] = hashOf(some[i - from].get());
+                codes[i] = seededHash(some[i - from].get());
             }
             guess(codes, from, to, fetched);
             for (int i = from; i < to; i++) {
@@ -136,7 +137,7 @@ public final class Dictionary {
 
     private int find(String value) {
         int known = size;
-        return probe(table, known, value.hashCode(), code -> values.equals(code, value));
+        return probe(table, known, (int) SeededHash.of(value), code -> values.equals(code, value));
     }
 
     /** The first code that has this hash's fingerprint and passes the test, if there is one. */
@@ -153,6 +154,10 @@ public final class Dictionary {
                 return code;
             }
         }
+    }
+
+    private static int seededHash(BytesRef utf8) {
+        return (int) SeededHash.of(utf8.bytes, utf8.offset, utf8.offset + utf8.length);
     }
 
     /** The hash code of the string that it spells, which only text beyond ASCII has to make. */
@@ -176,7 +181,7 @@ public final class Dictionary {
     }
 
     private synchronized int add(BytesRef value) {
-        int hash = hashOf(value);
+        int hash = seededHash(value);
         int present = probe(table, size, hash, code -> values.equals(code, value));
         if (present != NONE || retired || size == MOST_VALUES || bytes >= MAX_SHARE * roomBytes.get()) {
             return present;
@@ -186,7 +191,7 @@ public final class Dictionary {
             grow();
         }
         values.add(code, value);
-        hashes[code] = hash;
+        hashes[code] = hashOf(value);
         long more = (long) BYTES_PER_ENTRY + value.length;
         if (code < MOST_STRINGS) {
             strings[code] = new String(value.bytes, value.offset, value.length, StandardCharsets.UTF_8);
@@ -204,11 +209,10 @@ public final class Dictionary {
         if (size < MOST_STRINGS) {
             strings = Arrays.copyOf(strings, 2 * size);
         }
-        int[] known = Arrays.copyOf(hashes, 2 * size);
-        hashes = known;
+        hashes = Arrays.copyOf(hashes, 2 * size);
         int[] larger = new int[4 * size];
         for (int code = 0, count = size; code < count; code++) {
-            insert(larger, known[code], code);
+            insert(larger, (int) values.seededHash(code), code);
         }
         table = larger;
     }

@@ -1,13 +1,13 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.expr.value.SeededHash;
+
 /** The one hash function of this package's tables, whose sizes are powers of two, and which are at most half full. */
 final class Hashing {
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-
     private Hashing() {}
 
     static int slot(long key, int slots) {
-        return (int) ((key * GOLDEN_RATIO) >>> 32 >>> Integer.numberOfLeadingZeros(slots - 1));
+        return (int) (SeededHash.of(key) >>> 32 >>> Integer.numberOfLeadingZeros(slots - 1));
     }
 
     /** Puts a place, stored plus one so that 0 is free, in the first free slot from its key's. */

@@ -1,5 +1,6 @@
 package io.cutline.shard.column;
 
+import io.cutline.core.expr.value.SeededHash;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,11 @@ final class Utf8Values {
         int[] known = ends;
         int start = start(known, code);
         return new String(page(code), start, known[code] - start, StandardCharsets.UTF_8);
+    }
+
+    long seededHash(int code) {
+        int[] known = ends;
+        return SeededHash.of(page(code), start(known, code), known[code]);
     }
 
     boolean equals(int code, BytesRef value) {

@@ -1,5 +1,6 @@
 package io.cutline.shard.part;
 
+import io.cutline.core.expr.value.SeededHash;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 
@@ -60,9 +61,9 @@ final class IdTable {
         slots = larger;
     }
 
-    /** Lucene seeds this anew in each process, so it is unrelated to the hash that sent the id to this shard. */
+    /** It is unrelated to the hash that sent the id to this shard. */
     private static int hash(BytesRef id) {
-        return id.hashCode() | Integer.MIN_VALUE;
+        return (int) SeededHash.of(id.bytes, id.offset, id.offset + id.length) | Integer.MIN_VALUE;
     }
 
     private static int hashIn(long slot) {

@@ -2,7 +2,7 @@ package io.cutline.shard.projection;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.cutline.core.expr.value.Values;
+import io.cutline.core.expr.value.SeededHash;
 import io.cutline.shard.projection.NativeMemory.NoRoomException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
@@ -95,7 +95,7 @@ final class KeyPlaces {
     /** Its own slot, or the free one that it would take. */
     private static long slotOf(MemorySegment table, long distance) {
         long mask = length(table) - 1;
-        for (long slot = Values.mix(distance) & mask; ; slot = (slot + 1) & mask) {
+        for (long slot = SeededHash.of(distance) & mask; ; slot = (slot + 1) & mask) {
             long found = table.getAtIndex(JAVA_LONG, slot);
             if (found == 0 || found == distance) {
                 return slot;

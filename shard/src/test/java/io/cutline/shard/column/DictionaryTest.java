@@ -2,6 +2,7 @@ package io.cutline.shard.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.simulation.Collisions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class DictionaryTest {
     /** More than are kept as strings. */
@@ -42,5 +44,15 @@ class DictionaryTest {
                 .isEqualTo(values.stream().mapToInt(String::hashCode).toArray());
         // The first has the same hash code as "Aa7" and "BB7".
         assertThat(dictionary.findEach(new Object[] {"C#7", "é", "Aa"})).containsOnly(Dictionary.NONE);
+    }
+
+    @Test
+    @Timeout(value = Collisions.SECONDS_ALLOWED, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void valuesWithOneHashCodeTakeNoLongerThanOthers() {
+        List<String> values = Collisions.strings();
+        int[] codes = values.stream().mapToInt(dictionary::intern).toArray();
+
+        assertThat(codes).isEqualTo(IntStream.range(0, values.size()).toArray());
+        assertThat(dictionary.findEach(values.toArray())).isEqualTo(codes);
     }
 }

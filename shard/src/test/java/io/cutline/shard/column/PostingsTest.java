@@ -2,6 +2,8 @@ package io.cutline.shard.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.simulation.Collisions;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +14,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +49,23 @@ class PostingsTest {
                     LongStream.generate(code).limit(1 << random.nextInt(8)).toArray();
             check(early, plain.subList(0, early.codes().size()), wanted);
         }
+    }
+
+    /** Times the golden ratio, which is a common hash, they all have the same high bits. */
+    @Test
+    @Timeout(value = Collisions.SECONDS_ALLOWED, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void numbersChosenToCollideTakeNoLongerThanOthers() {
+        long inverse = BigInteger.valueOf(0x9E3779B97F4A7C15L)
+                .modInverse(BigInteger.TWO.pow(Long.SIZE))
+                .longValue();
+        List<Long> plain =
+                LongStream.range(0, 1 << 20).mapToObj(n -> n * inverse).toList();
+        Codes.Builder codes = new Codes.Builder(plain.size(), null);
+        plain.forEach(codes::add);
+
+        Postings postings = new Postings.Builder(null).catchUp(codes.build());
+
+        check(new Taken(codes.build(), postings), plain, new long[] {1, inverse, plain.getLast()});
     }
 
     private static void check(Taken taken, List<Long> plain, long[] wanted) {

@@ -29,10 +29,10 @@ final class Bag {
     void add(List<Object> row, long weight) {
         int before = weights.size();
         if (before == 0) {
-            weights = Map.of(row, weight);
+            weights = Map.of(Tuple.of(row), weight);
         } else {
             weights = weights instanceof HashMap ? weights : new HashMap<>(weights);
-            weights.merge(row, weight, (old, more) -> old + more == 0 ? null : old + more);
+            weights.merge(Tuple.of(row), weight, (old, more) -> old + more == 0 ? null : old + more);
         }
         bytes += (weights.size() - before) * sizeInBytes(row);
     }

@@ -96,7 +96,7 @@ public record Changes(Batch rows, long[] weights, Map<Vector, int[]> hashCodes) 
         for (int column = 0; column < values.length; column++) {
             values[column] = rows.column(column).get(row);
         }
-        return Arrays.asList(values);
+        return new Tuple(values);
     }
 
     /** Takes boxed rows. */

@@ -2,7 +2,6 @@ package io.cutline.view.operator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.value.Values;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -27,7 +26,7 @@ record Keys(List<Integer> columns, List<Boolean> nullsMatch) {
                 return parts[i];
             }
         }
-        return Arrays.asList(parts);
+        return new Tuple(parts);
     }
 
     private Object part(Batch rows, int row, int key) {

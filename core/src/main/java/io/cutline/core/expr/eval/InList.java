@@ -5,6 +5,7 @@ import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.data.VectorBuilder;
 import io.cutline.core.expr.Op;
+import io.cutline.core.expr.value.SeededHash;
 import io.cutline.core.expr.value.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +62,7 @@ final class InList implements Node {
     /** The slot that holds this value, or the free one where it belongs. */
     private int slotOf(Vector values, int row) {
         int mask = slots.length - 1;
-        int slot = (int) Values.hash(values, row) & mask;
+        int slot = (int) SeededHash.of(values, row) & mask;
         while (slots[slot] != 0 && !Values.equal(items, slots[slot] - 1, values, row)) {
             slot = (slot + 1) & mask;
         }

@@ -90,7 +90,7 @@ public final class Values {
         };
     }
 
-    /** A hash whose every bit is usable. */
+    /** A hash on which all nodes agree. Every bit is usable, but a client can make it collide: tables use {@link SeededHash}. */
     public static long hash(Vector vector, int row) {
         if (vector.isNull(row)) {
             return NULL_HASH;

@@ -36,6 +36,7 @@ class ValuesTest {
                 Vector.of(Type.NUMERIC, List.of(new BigDecimal("10"), new BigDecimal("10.00"))),
                 Vector.of(Type.INTERVAL, List.of(new Interval(1, 0, 0), new Interval(0, 29, Intervals.DAY))));
         for (Vector pair : pairs) {
+            assertThat(SeededHash.of(pair, 0)).isEqualTo(SeededHash.of(pair, 1));
             assertThat(Values.equal(pair, 0, pair, 1)).isTrue();
             assertThat(Values.hash(pair, 0)).isEqualTo(Values.hash(pair, 1));
             assertThat(Values.key(pair.get(0))).isEqualTo(Values.key(pair.get(1)));

@@ -1,0 +1,24 @@
+# Values that were chosen to collide stopped writes and queries
+
+**How it showed.** `colliding_keywords_stop_writes.py`. 20 MB of keywords with one `String.hashCode` stopped an index's writes for 80 s.
+
+**The cause.** A keyword's dictionary hashed with no seed, so adding such values took time quadratic in their number, inside a flush. Other
+tables had the same flaw:
+
+- postings and a projection's keys, for numbers, whose hashes could be run backwards;
+- the table of joins, `GROUP BY` and `DISTINCT`, its partitions on disk, and `IN` lists;
+- a memtable's ids. Their MurmurHash had a seed, but some inputs collide in it under every seed;
+- the maps of rows and of composite keys in views. `HashMap` bears collisions only among keys that it can order.
+
+**The fix.** The tables use `SeededHash`, whose secret each process draws for itself. Views keep their maps, with keys that can be ordered
+(`Tuple`). Three hashes stay as they were. Routing of ids is stored. Bloom filters travel between nodes, and a collision there costs one false
+positive. `TextCodec` never probes. Unit tests fix the secret, so that they repeat.
+
+**The tests.** `DictionaryTest`, `PostingsTest`, `IdTableTest`, `CollisionsTest` and `TupleTest` each put in from 130,000 to a million colliding
+values. That takes a second or two. Without the fix each ran into its limit of a minute. The projection's keys have no test of their own.
+The script says `ok`.
+
+**The cost.** A text key is hashed each time that it is looked up, where a string used to remember its hash code. That was not measured. No
+format or protocol changed.
+
+**What is left.** Lucene's own table of terms, during a flush, is not ours to seed otherwise. We did not try to make it collide.
