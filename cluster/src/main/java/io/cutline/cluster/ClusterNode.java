@@ -102,6 +102,7 @@ public final class ClusterNode implements AutoCloseable {
                 raft,
                 shardStore,
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
+                memory,
                 InstantSource.system()));
         documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
         catalog.listen(discovery::update);

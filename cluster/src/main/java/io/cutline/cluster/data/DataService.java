@@ -8,6 +8,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Shard;
@@ -40,6 +41,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final RaftHost raftHost;
     private final ShardStore store;
     private final WriteAdmission admission;
+    private final GroupMemory memory;
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
@@ -59,12 +61,14 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             RaftHost raftHost,
             ShardStore store,
             WriteAdmission admission,
+            MemoryPool pool,
             InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
         this.raftHost = raftHost;
         this.store = store;
         this.admission = admission;
+        this.memory = GroupMemory.in(pool);
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
@@ -89,7 +93,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                 new ShardStore.Settings(index.uuid(), group.firstShard(), shard, settings.maxTermsCount()),
                 failed::accept);
         Timeline timeline = new Timeline(holds);
-        GroupMachine machine = new GroupMachine(folder, group, opener, timeline);
+        GroupMachine machine = new GroupMachine(folder, group, opener, timeline, memory);
         try {
             RaftReplica raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
             GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);

@@ -4,6 +4,7 @@ import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.Turns;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 
 /** Applies a group's log to its shards. A write gets its sequence number here, alike on every replica. */
@@ -28,6 +30,9 @@ final class GroupMachine implements Machine, AutoCloseable {
     private static final WriteResult REPLAYED =
             new WriteResult.Failed(ErrorCode.UNAVAILABLE, "the write's result was lost in a restart");
 
+    /** An entry is joined and decoded, and then a document is made text, parsed and packed with its values. */
+    private static final int MEMORY_PER_ENTRY_BYTE = 8;
+
     private final Path folder;
     private final Path current;
     private final Path replaced;
@@ -35,12 +40,14 @@ final class GroupMachine implements Machine, AutoCloseable {
     private final GroupInfo group;
     private final GroupFiles.Opener opener;
     private final Timeline timeline;
-    private final RecentOutcomes recent = new RecentOutcomes();
+    private final Turns turns;
+    private final RecentOutcomes recent;
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
 
-    GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline) throws IOException {
+    GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline, GroupMemory memory)
+            throws IOException {
         this.folder = folder;
         this.current = folder.resolve("shards");
         this.replaced = folder.resolve("shards-replaced");
@@ -48,6 +55,8 @@ final class GroupMachine implements Machine, AutoCloseable {
         this.group = group;
         this.opener = opener;
         this.timeline = timeline;
+        this.turns = memory.entries();
+        this.recent = new RecentOutcomes(memory.outcomes());
         if (Files.exists(replaced) && !Files.exists(current)) {
             // A crash cut an install short between its two moves.
             Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
@@ -63,6 +72,14 @@ final class GroupMachine implements Machine, AutoCloseable {
         mapping = files.checkpoint().mapping();
         recent.restartAt(applied.index());
         timeline.committed(files.seqNos());
+    }
+
+    /** The turn lasts through any flush that the entry must wait for, since its documents are held until then. */
+    @Override
+    public List<Outcome> apply(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
+        try (Turns.Turn _ = turns.take((long) MEMORY_PER_ENTRY_BYTE * entryBytes)) {
+            return apply(position, entry.get());
+        }
     }
 
     /** Gives an outcome for each of the entry's parts. */
@@ -131,6 +148,7 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     /** Moves {@link #durable} up to the newest entry. Writes go on meanwhile. */
     void checkpoint(Runnable betweenShards) throws IOException {
+        recent.trim();
         GroupFiles target;
         GroupFiles.Checkpoint reached;
         synchronized (this) {
@@ -164,6 +182,7 @@ final class GroupMachine implements Machine, AutoCloseable {
 
     @Override
     public void close() {
+        recent.forgetAll();
         files.close();
     }
 }

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.data.GroupCalls.Result.Written;
 import io.cutline.cluster.raft.Machine;
+import io.cutline.core.memory.Shares;
 import io.cutline.core.wire.Codec;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -16,6 +17,8 @@ final class RecentOutcomes {
     /** Several seconds of writes even while an index is loaded flat out, which is longer than a failover. */
     private static final int MAX_RESULTS = 50_000;
 
+    private static final int BYTES_PER_REQUEST = 200;
+
     sealed interface Recall {
         record Applied(Outcome outcome) implements Recall {}
 
@@ -25,28 +28,57 @@ final class RecentOutcomes {
     }
 
     /** Encoded, since thousands of small objects that live for seconds would lengthen the collector's pauses. */
-    private record Kept(Machine.Position position, Timeline.Note note, byte[] results, int weight) {}
+    private record Kept(Machine.Position position, Timeline.Note note, byte[] results, int weight) {
+        long bytes() {
+            return (long) BYTES_PER_REQUEST + results.length;
+        }
+    }
 
     private final SequencedMap<UUID, Kept> outcomes = new LinkedHashMap<>();
+    private final Shares.Share share;
     private long completeAfterIndex;
     private int weight;
+    private long bytes;
+
+    /** @param budget for all the node's replicas */
+    RecentOutcomes(Shares budget) {
+        share = budget.newShare();
+    }
 
     /** Starts again from a state that this replica did not reach by applying entries. */
     synchronized void restartAt(long logIndex) {
-        outcomes.clear();
-        weight = 0;
+        forgetAll();
         completeAfterIndex = logIndex;
     }
 
     synchronized void add(UUID id, Outcome outcome) {
         byte[] results = Codec.of(Written.class).encode(new Written(outcome.results()));
-        outcomes.put(id, new Kept(outcome.position(), outcome.note(), results, weightOf(outcome)));
-        weight += weightOf(outcome);
-        while (weight > MAX_RESULTS && outcomes.size() > 1) {
-            Kept oldest = outcomes.pollFirstEntry().getValue();
-            weight -= oldest.weight();
-            completeAfterIndex = oldest.position().index();
+        Kept kept = new Kept(outcome.position(), outcome.note(), results, weightOf(outcome));
+        outcomes.put(id, kept);
+        weight += kept.weight();
+        bytes += kept.bytes();
+        trim();
+    }
+
+    /** Also to be called now and then, since an idle replica's share shrinks as others take theirs. */
+    synchronized void trim() {
+        while (!share.resize(bytes) || (weight > MAX_RESULTS && outcomes.size() > 1)) {
+            forgetOldest();
         }
+    }
+
+    synchronized void forgetAll() {
+        while (!outcomes.isEmpty()) {
+            forgetOldest();
+        }
+        share.resize(0);
+    }
+
+    private void forgetOldest() {
+        Kept oldest = outcomes.pollFirstEntry().getValue();
+        weight -= oldest.weight();
+        bytes -= oldest.bytes();
+        completeAfterIndex = oldest.position().index();
     }
 
     /** Whether a request was applied, given that it can only be after {@code afterIndex} in the log. */

@@ -2,7 +2,6 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,13 +14,11 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.AwaitToRun;
 
 /**
  * Ratis's state machine: puts parts together and hands them to the {@link Machine}. It never throws at Ratis, whose
@@ -30,16 +27,22 @@ import org.apache.ratis.util.AwaitToRun;
 final class Applier extends BaseStateMachine {
     private final Wiring wiring;
     private final Supplier<RaftLog> log;
-    private final List<ByteString> parts = new ArrayList<>();
+    private final LogCache cache;
+    /** Where the earlier parts of an entry are in the log. They are read again, since every group may be halfway through one. */
+    private final List<Long> parts = new ArrayList<>();
+
+    private int entryBytes;
     private long lastCallId;
+    private boolean expectsMore;
     private boolean halted;
     private volatile long appliedIndex;
     private volatile Machine.Position durable;
 
     /** @param appliedIndex how far an earlier run took the machine, which may be past what is durable */
-    Applier(Wiring wiring, Machine.Position durable, long appliedIndex, Supplier<RaftLog> log) {
+    Applier(Wiring wiring, Machine.Position durable, long appliedIndex, Supplier<RaftLog> log, LogCache cache) {
         this.wiring = wiring;
         this.log = log;
+        this.cache = cache;
         this.durable = durable;
         this.appliedIndex = Math.max(appliedIndex, durable.index());
         setLastAppliedTermIndex(TermIndex.valueOf(durable.term(), durable.index()));
@@ -79,6 +82,7 @@ final class Applier extends BaseStateMachine {
         Runnable reply = apply(entry, outcome);
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         reply.run();
+        cache.trimBefore(entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
@@ -91,19 +95,18 @@ final class Applier extends BaseStateMachine {
             return () -> outcome.completeExceptionally(new NotAppended(ErrorCode.UNAVAILABLE, "the term has changed"));
         }
         int flags = header.get();
-        if (!collect(part, flags)) {
-            return () -> {};
-        }
-        byte[] whole = ByteString.copyFrom(parts).toByteArray();
-        parts.clear();
-        if (halted || entry.getIndex() <= appliedIndex) {
+        if (!collect(entry, flags) || halted || entry.getIndex() <= appliedIndex) {
             return () -> {};
         }
         try {
             wiring.folder().commitMark().raise(entry.getIndex());
             Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
-                    : wiring.machine().apply(new Machine.Position(entry.getTerm(), entry.getIndex()), whole);
+                    : wiring.machine()
+                            .apply(
+                                    new Machine.Position(entry.getTerm(), entry.getIndex()),
+                                    entryBytes,
+                                    () -> join(entry));
             return () -> outcome.complete(result);
         } catch (Throwable failure) {
             halted = true;
@@ -112,18 +115,39 @@ final class Applier extends BaseStateMachine {
     }
 
     /** True once an entry is whole. Its parts have consecutive call ids, and one that was cut short is dropped. */
-    private boolean collect(StateMachineLogEntryProto part, int flags) {
+    private boolean collect(LogEntryProto entry, int flags) {
+        long callId = entry.getStateMachineLogEntry().getCallId();
         boolean first = (flags & EntryChunk.FIRST) != 0;
-        boolean follows = !first && !parts.isEmpty() && part.getCallId() == lastCallId + 1;
+        boolean follows = !first && expectsMore && callId == lastCallId + 1;
+        expectsMore = false;
         if (!follows) {
             parts.clear();
+            entryBytes = 0;
         }
         if (!first && !follows) {
             return false;
         }
-        lastCallId = part.getCallId();
-        parts.add(part.getLogData().substring(EntryChunk.HEADER_BYTES));
-        return (flags & EntryChunk.LAST) != 0;
+        lastCallId = callId;
+        entryBytes += bodyOf(entry).size();
+        expectsMore = (flags & EntryChunk.LAST) == 0;
+        if (expectsMore) {
+            parts.add(entry.getIndex());
+        }
+        return !expectsMore;
+    }
+
+    private byte[] join(LogEntryProto last) throws IOException {
+        ByteBuffer whole = ByteBuffer.allocate(entryBytes);
+        for (long index : parts) {
+            bodyOf(log.get().get(index)).copyTo(whole);
+            cache.trimBefore(index);
+        }
+        bodyOf(last).copyTo(whole);
+        return whole.array();
+    }
+
+    private static ByteString bodyOf(LogEntryProto part) {
+        return part.getStateMachineLogEntry().getLogData().substring(EntryChunk.HEADER_BYTES);
     }
 
     @Override
@@ -163,19 +187,10 @@ final class Applier extends BaseStateMachine {
         }
     }
 
-    /**
-     * Ratis calls this just before it closes the log, also when it closes itself. Version 3.3.0 then holds the log's lock while it
-     * waits for the thread that evicts from the log's cache, which may be waiting for that lock. So that thread is stopped here.
-     */
+    /** Ratis calls this just before it closes the log, also when it closes itself. */
     @Override
-    public void close() throws IOException {
-        try {
-            Field eviction = SegmentedRaftLog.class.getDeclaredField("cacheEviction");
-            eviction.setAccessible(true);
-            ((AwaitToRun) eviction.get(log.get())).close();
-        } catch (ReflectiveOperationException e) {
-            throw new IOException("this version of Ratis keeps its log's cache in another way", e);
-        }
+    public void close() {
+        cache.stopEviction();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cutline.cluster.raft;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.lucene.util.IOSupplier;
 
 /** The state that a Raft group replicates. One thread at a time applies entries or installs a snapshot. */
 public interface Machine {
@@ -21,6 +22,11 @@ public interface Machine {
      * {@link RaftReplica#submit}. Throwing fails this replica.
      */
     Object apply(Position position, byte[] entry) throws IOException;
+
+    /** The same for an entry that is still in the log, so that a machine can wait for memory before it reads it. */
+    default Object apply(Position position, int entryBytes, IOSupplier<byte[]> entry) throws IOException {
+        return apply(position, entry.get());
+    }
 
     /** The entry up to which the state is on disk. The log may be dropped that far, and is replayed from there. Cheap. */
     Position durable();

@@ -2,6 +2,7 @@ package io.cutline.cluster.raft;
 
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.Shares;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -28,6 +29,7 @@ public final class RatisHost implements RaftHost {
     private final PeerHealth health;
     private final TermChecks termChecks;
     private final Throttle throttle = new Throttle(NodeSetting.RECOVERY_RATE.value());
+    private final Shares logCaches;
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
 
     public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
@@ -35,6 +37,7 @@ public final class RatisHost implements RaftHost {
         this.transport = transport;
         this.scheduler = scheduler;
         this.settings = settings;
+        logCaches = new Shares(settings.cacheBytes());
         termChecks = new TermChecks(transport, scheduler, (group, incumbent) -> {
             RatisReplica replica = replicas.get(group);
             return replica == null ? OptionalLong.empty() : replica.trustedTerm(incumbent);
@@ -117,6 +120,10 @@ public final class RatisHost implements RaftHost {
 
     Throttle throttle() {
         return throttle;
+    }
+
+    Shares logCaches() {
+        return logCaches;
     }
 
     void forget(UUID group, RatisReplica replica) {

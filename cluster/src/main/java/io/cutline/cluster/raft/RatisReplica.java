@@ -80,7 +80,16 @@ final class RatisReplica implements RaftReplica, LogView {
         Admissions admissions = new Admissions(this, gate);
         LogFolder log = new LogFolder(folder, group);
         wiring = new Wiring(
-                group, transport, host.settings(), host.throttle(), log, machine, gate, admissions, this::fail);
+                group,
+                transport,
+                host.settings(),
+                host.throttle(),
+                host.logCaches(),
+                log,
+                machine,
+                gate,
+                admissions,
+                this::fail);
         inbox = new Inbox(wiring, serial, this::running);
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
@@ -294,6 +303,7 @@ final class RatisReplica implements RaftReplica, LogView {
         leaderWatch.check(run);
         takeover.check();
         run.feed(learners);
+        run.cache().trim();
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
             run.truncate();
         }

@@ -39,6 +39,7 @@ final class RatisRun implements AutoCloseable {
     private static final int MAX_HELD_SEGMENTS = 256;
 
     private final Wiring wiring;
+    private final LogCache cache;
     private final Applier applier;
     private final RatisLink link;
     private final RaftServer server;
@@ -61,7 +62,8 @@ final class RatisRun implements AutoCloseable {
                 wiring.folder().configuration().map(RatisRun::namesIn).orElse(members);
         String self = wiring.transport().self();
         groupId = RaftGroupId.valueOf(wiring.group());
-        applier = new Applier(wiring, durable, appliedIndex, this::log);
+        cache = new LogCache(this::log, wiring.logCaches());
+        applier = new Applier(wiring, durable, appliedIndex, this::log, cache);
         link = new RatisLink(wiring);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self))
@@ -96,6 +98,10 @@ final class RatisRun implements AutoCloseable {
 
     RaftLog log() {
         return division.getRaftLog();
+    }
+
+    LogCache cache() {
+        return cache;
     }
 
     RaftServer server() {
@@ -308,5 +314,6 @@ final class RatisRun implements AutoCloseable {
         for (int i = 0; i < 1000 && division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING; i++) {
             LockSupport.parkNanos(10_000_000);
         }
+        cache.close();
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import io.cutline.core.memory.Shares;
 import io.cutline.core.rpc.Transport;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -14,6 +15,7 @@ record Wiring(
         Transport transport,
         RaftSettings settings,
         Throttle throttle,
+        Shares logCaches,
         LogFolder folder,
         Machine machine,
         RecoveryGate gate,

@@ -13,6 +13,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
@@ -26,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
@@ -65,7 +67,13 @@ class DataServiceTest {
                         transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
                 LuceneShardStore store = new LuceneShardStore(System::nanoTime);
                 DataService data = new DataService(
-                        transport, catalog, raft, store, new WriteAdmission(folder), InstantSource.system());
+                        transport,
+                        catalog,
+                        raft,
+                        store,
+                        new WriteAdmission(folder),
+                        MemoryPool.withLimits(Map.of()),
+                        InstantSource.system());
                 GroupReplica _ = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
             await().atMost(Duration.ofSeconds(60)).until(() -> vouches(data));
             assertThat(data.shard(INDEX.uuid(), 0, 0)).isPresent();
@@ -99,6 +107,7 @@ class DataServiceTest {
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
                         new WriteAdmission(folder),
+                        MemoryPool.withLimits(Map.of()),
                         InstantSource.system());
                 GroupReplica first = data.open(INDEX, GROUP, folder.resolve("first"), _ -> {});
                 GroupReplica second = data.open(INDEX, other, folder.resolve("second"), _ -> {})) {

@@ -1,6 +1,7 @@
 package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
@@ -10,6 +11,9 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.memory.Turns;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
@@ -21,11 +25,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +47,8 @@ class GroupCopyTest {
     private final LuceneShardStore store = new LuceneShardStore(System::nanoTime);
     private final ThreadScheduler scheduler = new ThreadScheduler("holds");
     private final Timeline timeline = new Timeline(scheduler);
+    private final GroupMemory memory =
+            GroupMemory.in(MemoryPool.withLimits(Map.of(MemoryUse.WIDE_DOCUMENTS, 48L << 20)));
     private GroupMachine machine;
     private long index;
 
@@ -51,7 +61,8 @@ class GroupCopyTest {
                 folder,
                 GROUP,
                 (path, shard) -> store.open(path, new ShardStore.Settings(new UUID(0, 2), 0, shard, 100), _ -> {}),
-                timeline);
+                timeline,
+                memory);
     }
 
     @AfterEach
@@ -69,6 +80,30 @@ class GroupCopyTest {
         assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
         checkpointAndRestart();
         assertThat(apply(0, Mapping.EMPTY, wrongType)).isInstanceOf(WriteResult.Failed.class);
+    }
+
+    @Test
+    void aWideEntryStaysInTheLogWhileAnotherGroupAppliesOne() throws Exception {
+        Write wide = put("{\"pad\":\"" + "x".repeat(1 << 20) + "\"}");
+        byte[] entry = Codec.of(WriteEntry.class)
+                .encode(new WriteEntry(
+                        0, Optional.empty(), List.of(new WriteEntry.Part(UUID.randomUUID(), onShard(wide)))));
+        AtomicBoolean read = new AtomicBoolean();
+        FutureTask<Object> applying =
+                new FutureTask<>(() -> machine.apply(new Machine.Position(1, 0), entry.length, () -> {
+                    read.set(true);
+                    return entry;
+                }));
+
+        try (Turns.Turn _ = memory.entries().take(16 << 20)) {
+            Thread applier = Thread.ofPlatform().start(applying);
+            await().atMost(Duration.ofSeconds(60))
+                    .until(() -> read.get() || applier.getState() == Thread.State.WAITING);
+            assertThat(read).isFalse();
+        }
+
+        applying.get();
+        assertThat(machine.files().shard(0).get("id")).isInstanceOf(Lookup.Found.class);
     }
 
     /** Otherwise this replica would number the document's next version differently from a replica that never restarted. */

@@ -13,6 +13,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.wire.Codec;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
@@ -272,7 +273,8 @@ class ResendSimulationTest {
                         (_, shard) -> shards.computeIfAbsent(name, _ -> new HashMap<>())
                                 .computeIfAbsent(shard, _ -> new ListShard())
                                 .reopen(),
-                        timeline);
+                        timeline,
+                        GroupMemory.in(MemoryPool.withLimits(Map.of())));
                 machines.put(name, machine);
                 Led led = new Led(node, machine);
                 GroupLeader leader = new GroupLeader(

@@ -48,6 +48,7 @@ public final class MemoryPool {
             case PLANS -> new Share(percent, 4 * percent);
             case COLUMNS -> new Share(8 * percent, heap);
             case MEMTABLES -> new Share(12 * percent, 24 * percent);
+            case WIDE_DOCUMENTS -> new Share(0, heap);
             case QUERIES -> new Share(6 * percent, settings.get(NodeSetting.NODE_QUERY_MEMORY));
             case SQL_REQUESTS -> new Share(percent, 9 * percent / 2);
             case HTTP_REQUESTS -> new Share(8 * percent, 18 * percent);

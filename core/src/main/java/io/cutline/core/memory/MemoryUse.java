@@ -12,6 +12,8 @@ public enum MemoryUse {
     COLUMNS,
     /** They are flushed early, which frees their memory a little later. */
     MEMTABLES,
+    /** What applying or flushing a very wide document takes beyond its lane of {@link Turns}. It is never refused. */
+    WIDE_DOCUMENTS,
     /** They spill, or start over. The guarantee is kept for light queries. */
     QUERIES,
     /** Messages of the PostgreSQL protocol, while they are read. */

@@ -26,6 +26,9 @@ public final class ColumnCache {
     /** Until columns take more than one part in this many of the budget, even those that projections replace are kept, to fall back on. */
     private static final int SPARE_SHARE = 4;
 
+    /** Text that projections have followed cannot be taken back, so it has only one part in this many of the budget. */
+    private static final int PROJECTED_TEXT_SHARE = 4;
+
     private final ChildPool heap;
     private final OffHeapCache offHeapCache;
     private final long budgetBytes;
@@ -33,6 +36,7 @@ public final class ColumnCache {
     private final AtomicLong dictionaryRoomBytes;
     private final AtomicLong columnBytes = new AtomicLong();
     private final AtomicLong projectionBytes = new AtomicLong();
+    private final AtomicLong projectedTextBytes = new AtomicLong();
     private final Set<CachedColumn> columns = ConcurrentHashMap.newKeySet();
     private final Map<FieldName, SharedField> fields = new ConcurrentHashMap<>();
     private final ReentrantLock trimming = new ReentrantLock();
@@ -96,6 +100,21 @@ public final class ColumnCache {
         projectionBytes.addAndGet(moreBytes);
         heap.record(moreBytes);
         trim();
+    }
+
+    /** Asks before a projection copies more text onto the heap. */
+    public boolean tryChargeProjectedText(long bytes) {
+        if (projectedTextBytes.addAndGet(bytes) > budgetBytes / PROJECTED_TEXT_SHARE) {
+            projectedTextBytes.addAndGet(-bytes);
+            return false;
+        }
+        chargeProjections(bytes);
+        return true;
+    }
+
+    public void releaseProjectedText(long bytes) {
+        projectedTextBytes.addAndGet(-bytes);
+        chargeProjections(-bytes);
     }
 
     /** Lets a second pass. */

@@ -111,6 +111,12 @@ public final class Document {
         };
     }
 
+    /** Of a value that is text. It shares the document's memory. */
+    BytesRef utf8(int position) {
+        BytesRef tagged = cell(cellOf(position));
+        return new BytesRef(packed, tagged.offset + 1, tagged.length - 1);
+    }
+
     String sourceText() {
         return text(start(SOURCE), end(SOURCE));
     }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -81,6 +82,14 @@ public final class Memtable extends Part {
             all += index.bytes();
         }
         return all;
+    }
+
+    /** About the most that Lucene takes for it, if Lucene ends a segment once its buffer has this size. Only once appends have stopped. */
+    public long bytesToFlush(long bufferBytes) {
+        LongSummaryStatistics each = Arrays.stream(documents, 0, rows)
+                .mapToLong(new SegmentLayout(mapping)::bufferedBytes)
+                .summaryStatistics();
+        return Math.min(bytes + each.getSum(), bufferBytes + Math.max(0, each.getMax()));
     }
 
     /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */

@@ -43,6 +43,9 @@ public final class SegmentLayout {
         WORDS.freeze();
     }
 
+    /** If no word of a text comes twice. */
+    private static final int BUFFERED_PER_BYTE_OF_TEXT = 12;
+
     private final Mapping mapping;
     private final List<String> names;
 
@@ -57,6 +60,17 @@ public final class SegmentLayout {
         return column.equals(ID) || column.equals(SOURCE) ? column : "f." + column;
     }
 
+    /** At worst, about what Lucene keeps of a document until it has written the segment. */
+    long bufferedBytes(Document document) {
+        long bytes = document.sizeInBytes();
+        for (int position = 0; position < names.size(); position++) {
+            if (mapping.fields().get(position).type() == FieldType.TEXT) {
+                bytes += (long) BUFFERED_PER_BYTE_OF_TEXT * document.sizeOfCell(Document.cellOf(position));
+            }
+        }
+        return bytes;
+    }
+
     List<IndexableField> fields(Document document) {
         List<IndexableField> fields = identity(document.idBytes(), document.version());
         fields.add(new BinaryDocValuesField(ID, document.idBytes()));
@@ -69,7 +83,7 @@ public final class SegmentLayout {
                 case String text
                 when type == FieldType.TEXT -> {
                     fields.add(new Field(name, text, WORDS));
-                    fields.add(new BinaryDocValuesField(name, new BytesRef(text)));
+                    fields.add(new BinaryDocValuesField(name, document.utf8(position)));
                 }
                 case String keyword -> fields.add(new SortedDocValuesField(name, new BytesRef(keyword)));
                 case Object value -> fields.add(new NumericDocValuesField(name, Coding.of(value)));

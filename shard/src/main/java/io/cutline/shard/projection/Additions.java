@@ -1,6 +1,7 @@
 package io.cutline.shard.projection;
 
 import io.cutline.shard.column.Codes;
+import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.Postings;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
@@ -18,6 +19,7 @@ final class Additions {
     private static final int TRACKING_BYTES_PER_ROW = 12;
 
     private final SharedField key;
+    private final ColumnCache cache;
     private final Members members;
     private final List<RowsBySeqNo> rowsByMember;
     private final Map<SharedField, Codes.Builder> codes = new HashMap<>();
@@ -26,13 +28,15 @@ final class Additions {
     private final EndVersions endVersions = new EndVersions();
     private final Postings.Builder postings;
     private long bytes;
+    private long chargedTextBytes;
 
     /** Holds the same columns as the sorted run, in the same way. */
-    Additions(SortedRun sorted, SharedField key) {
+    Additions(SortedRun sorted, SharedField key, ColumnCache cache) {
         members = sorted.members();
         rowsByMember =
                 Stream.generate(() -> new RowsBySeqNo(0)).limit(members.size()).toList();
         this.key = key;
+        this.cache = cache;
         sorted.codes().forEach((field, like) -> codes.put(field, new Codes.Builder(EXPECTED_ROWS, like.dictionary())));
         sorted.texts().keySet().forEach(field -> texts.put(field, new Texts(EXPECTED_ROWS)));
         postings = new Postings.Builder(codes.get(key).dictionary());
@@ -47,7 +51,7 @@ final class Additions {
         endVersions.mark(rowsByMember.get(member).find(seqNo), at);
     }
 
-    /** False if a dictionary has no room for the row, and then nothing more may be added. */
+    /** False if there is no room for the row's keywords or text, and then nothing more may be added. */
     boolean add(int member, Change change) {
         int shard = members.get(member).settings().shard();
         for (var column : codes.entrySet()) {
@@ -55,10 +59,25 @@ final class Additions {
                 return false;
             }
         }
-        texts.forEach((field, column) -> column.add((String) change.value(field.column(), shard)));
+        for (var column : texts.entrySet()) {
+            if (!column.getValue().add((String) change.value(column.getKey().column(), shard), this::tryCharge)) {
+                return false;
+            }
+        }
         rowsByMember.get(member).add(change.seqNo(), origins.size());
         origins.add(Origins.among(members.size()).pack(member, change.seqNo()));
         return true;
+    }
+
+    private boolean tryCharge(long textBytes) {
+        boolean charged = cache.tryChargeProjectedText(textBytes);
+        chargedTextBytes += charged ? textBytes : 0;
+        return charged;
+    }
+
+    /** Once nothing reads the rows any more. */
+    void free() {
+        cache.releaseProjectedText(chargedTextBytes);
     }
 
     /** The rows so far, which any thread may read while more are added. */
@@ -72,12 +91,12 @@ final class Additions {
         bytes = built.values().stream().mapToLong(Codes::bytes).sum()
                 + chains.bytes()
                 + rowOrigins.bytes()
-                + texts.values().stream().mapToLong(Texts::bytes).sum()
+                + texts.values().stream().mapToLong(Texts::boundsBytes).sum()
                 + (long) TRACKING_BYTES_PER_ROW * origins.size();
         return new AddedRun(built, textsSoFar, rowOrigins, endVersions, chains);
     }
 
-    /** As of the last snapshot. */
+    /** As of the last snapshot, and without the text, which is charged as it comes. */
     long bytes() {
         return bytes;
     }

@@ -3,6 +3,7 @@ package io.cutline.shard.projection;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
+import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.SharedField;
 import io.cutline.shard.part.Change;
 import io.cutline.shard.part.PartsReader;
@@ -53,7 +54,13 @@ final class Projection {
     /** It stops at its highest value, which is never settled. */
     private char epoch = 1;
 
-    private Projection(Change[] at, SharedField key, Set<SharedField> fields, SortedRun sorted, NativeMemory memory) {
+    private Projection(
+            Change[] at,
+            SharedField key,
+            Set<SharedField> fields,
+            SortedRun sorted,
+            NativeMemory memory,
+            ColumnCache cache) {
         this.fields = fields;
         this.sorted = sorted;
         this.memory = memory;
@@ -61,12 +68,13 @@ final class Projection {
         asSorted = new Past(appliedSeqNos(), 0, new LiveRows(0));
         recent = asSorted;
         newest = asSorted;
-        additions = new Additions(sorted, key);
+        additions = new Additions(sorted, key, cache);
         publish(0);
     }
 
     /** Empty if a shard cannot be read, or if the key has no codes. The key is among the fields. */
-    static Optional<Projection> build(Members members, SharedField key, Set<SharedField> fields, ChildPool pool)
+    static Optional<Projection> build(
+            Members members, SharedField key, Set<SharedField> fields, ChildPool pool, ColumnCache cache)
             throws IOException, NoRoomException {
         List<PartsReader> readers = new ArrayList<>();
         Change[] at = new Change[members.size()];
@@ -82,7 +90,7 @@ final class Projection {
             }
             built = new Sorter(members, readers, pool, memory)
                     .sort(key, fields)
-                    .map(run -> new Projection(at, key, fields, run, memory));
+                    .map(run -> new Projection(at, key, fields, run, memory, cache));
             return built;
         } finally {
             readers.forEach(PartsReader::close);
@@ -139,6 +147,7 @@ final class Projection {
 
     private synchronized void free() {
         stopFollowing();
+        additions.free();
         memory.close();
     }
 

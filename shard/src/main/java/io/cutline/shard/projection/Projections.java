@@ -293,7 +293,7 @@ public final class Projections implements AutoCloseable {
             long startTick = cache.tick();
             Optional<Projection> built = Optional.empty();
             try {
-                built = Projection.build(members, key, fields, pool);
+                built = Projection.build(members, key, fields, pool, cache);
                 built.ifPresent(Projection::follow);
             } catch (NoRoomException _) {
                 LOG.debug("There is no room for a projection by {}", key.column());

@@ -2,6 +2,7 @@ package io.cutline.shard.projection;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.apache.lucene.util.ArrayUtil;
 
 /** A column of text as UTF-8 in one array, which costs the collector nothing. One thread appends; others read a snapshot. */
@@ -22,18 +23,24 @@ final class Texts {
         this.size = size;
     }
 
-    void add(String text) {
+    /** False, and nothing is added, if it has to grow by more bytes than {@code admits} allows. */
+    boolean add(String text, LongPredicate admits) {
         int start = bound(size);
         byte[] utf8 = text == null ? new byte[0] : text.getBytes(StandardCharsets.UTF_8);
         int end = Math.addExact(start, utf8.length);
         if (end > bytes.length) {
             // Smaller steps leave several times the column behind, in arrays so large that they crowd the young
             // generation.
-            bytes = Arrays.copyOf(bytes, Math.max(end, bytes.length + bytes.length / 2));
+            int length = Math.max(end, bytes.length + bytes.length / 2);
+            if (!admits.test((long) length - bytes.length)) {
+                return false;
+            }
+            bytes = Arrays.copyOf(bytes, length);
         }
         bounds = ArrayUtil.grow(bounds, size + 2);
         System.arraycopy(utf8, 0, bytes, start, utf8.length);
         bounds[++size] = text == null ? ~end : end;
+        return true;
     }
 
     int sizeOf(int row) {
@@ -51,8 +58,9 @@ final class Texts {
         return new Texts(bytes, bounds, size);
     }
 
-    long bytes() {
-        return bytes.length + 4L * bounds.length;
+    /** What {@link #add} has not asked for. */
+    long boundsBytes() {
+        return 4L * bounds.length;
     }
 
     private int bound(int at) {

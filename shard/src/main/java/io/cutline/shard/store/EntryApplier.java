@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
@@ -22,17 +23,27 @@ final class EntryApplier {
      */
     private static final long MOST_REWRITTEN_BYTES = 12 << 20;
 
+    /** The old source, its text, its tree, the new source, and then all that any document takes. */
+    private static final int MEMORY_PER_PATCHED_BYTE = 8;
+
+    /** A refusal may quote a key or a value, and is kept in case the write is sent again. */
+    private static final int LONGEST_REASON = 1000;
+
     private final View view;
     private final DocumentParser parser;
     private final long term;
+    private final Turns.Turn turn;
     private Progress progress;
     private Change lastChange;
     private long rewrittenBytes;
 
-    EntryApplier(View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp) {
+    /** @param turn grows with what the updates rewrite, which the entry's own size does not tell */
+    EntryApplier(
+            View view, DocumentParser parser, Progress before, Change lastChange, Shard.Stamp stamp, Turns.Turn turn) {
         this.view = view;
         this.parser = parser;
         this.term = stamp.term();
+        this.turn = turn;
         this.progress = before.entering(stamp);
         this.lastChange = lastChange;
     }
@@ -59,8 +70,14 @@ final class EntryApplier {
                 case Write.Delete delete -> delete(delete, old);
             };
         } catch (CutlineException refused) {
-            return new WriteResult.Failed(refused.code(), refused.getMessage());
+            return new WriteResult.Failed(refused.code(), shortened(refused.getMessage()));
         }
+    }
+
+    private static String shortened(String reason) {
+        return reason.codePointCount(0, reason.length()) <= LONGEST_REASON
+                ? reason
+                : reason.substring(0, reason.offsetByCodePoints(0, LONGEST_REASON)) + "...";
     }
 
     private WriteResult create(Write.Create create, Newest old) {
@@ -89,6 +106,9 @@ final class EntryApplier {
                     MOST_REWRITTEN_BYTES >> 20,
                     " MB of this shard's documents at once; send it again");
         }
+        // It is read twice, so that nothing wide is held during the wait.
+        turn.growTo(
+                2 * rewrittenBytes + (long) MEMORY_PER_PATCHED_BYTE * row.part().source(row.row()).length);
         byte[] before = row.part().source(row.row());
         rewrittenBytes += before.length;
         byte[] source = patch.applyTo(before);

@@ -13,6 +13,9 @@ import java.util.Map;
  * @param memtableAge a memtable is flushed at about this age. It is readable long before, so this only bounds memory
  */
 record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
+    /** With much less, each document would become a segment. */
+    private static final long LEAST_BUFFER_BYTES = 256 << 10;
+
     /**
      * For a store that shares no pool.
      *
@@ -32,6 +35,11 @@ record Limits(MemoryPool pool, long oneMemtableBytes, Duration memtableAge) {
                         2 * allMemtablesBytes)),
                 oneMemtableBytes,
                 memtableAge);
+    }
+
+    /** The most that Lucene buffers, but for one document. A memtable fits, unless its texts have very many different words. */
+    long bufferBytes() {
+        return Math.max(2 * oneMemtableBytes, LEAST_BUFFER_BYTES);
     }
 
     static Limits in(MemoryPool pool) {

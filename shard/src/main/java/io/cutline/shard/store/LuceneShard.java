@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
@@ -82,11 +83,13 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         List<WriteResult> results = new ArrayList<>(writes.size());
-        orFail(() -> results.addAll(state.apply(stamp, mapping, writes)));
-        switch (workshop.memtables().pressureOn(chargeMemtables())) {
-            case NONE -> {}
-            case FLUSH_SOON -> queueFlush();
-            case FLUSH_NOW -> orFail(this::flush);
+        try (Turns.Turn turn = workshop.rewrites().take(0)) {
+            orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
+            switch (workshop.memtables().pressureOn(chargeMemtables())) {
+                case NONE -> {}
+                case FLUSH_SOON -> queueFlush();
+                case FLUSH_NOW -> orFail(this::flush);
+            }
         }
         return results;
     }

@@ -3,6 +3,7 @@ package io.cutline.shard.store;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.memory.Turns;
 import io.cutline.core.settings.NodeSettings;
 import io.cutline.shard.ProjectionMode;
 import io.cutline.shard.ScanSpec;
@@ -64,7 +65,13 @@ public final class LuceneShardStore implements ShardStore {
             Background background,
             IOFunction<Path, Directory> disk) {
         this.workshop = new SharedResources(
-                limits, new ColumnCache(limits.pool()), new MemtableMemory(limits), nanoTime, background);
+                limits,
+                new ColumnCache(limits.pool()),
+                new MemtableMemory(limits),
+                new Turns(limits.pool()),
+                new Turns(limits.pool()),
+                nanoTime,
+                background);
         this.projections = new Projections(
                 mode,
                 workshop.cache(),
@@ -88,7 +95,7 @@ public final class LuceneShardStore implements ShardStore {
         ShardFiles files = new ShardFiles(disk.apply(folder));
         Closeable opened = files;
         try {
-            SegmentWriter writer = new SegmentWriter(files, settings, workshop.cache());
+            SegmentWriter writer = new SegmentWriter(files, settings, workshop);
             opened = writer;
             LuceneShard shard = new LuceneShard(writer, settings, workshop, onFailure);
             register(shard);

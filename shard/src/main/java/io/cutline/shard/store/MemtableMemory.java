@@ -32,7 +32,9 @@ final class MemtableMemory {
         long allowance = pool.allowanceBytes();
         // Flushing the small ones would make many tiny segments and free little.
         long blamed = shardBytes * shards.get() >= total ? total : 0;
-        if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance) {
+        // But many writers that each stay below the average could outrun the flushes of the rest.
+        boolean overrun = shardBytes > 0 && total > pool.limitBytes() / 4 * 5;
+        if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance || overrun) {
             return Pressure.FLUSH_NOW;
         }
         return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;

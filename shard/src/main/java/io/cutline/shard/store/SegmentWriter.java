@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.expr.value.Words;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
@@ -42,6 +43,8 @@ final class SegmentWriter implements Closeable {
     private final ShardFiles files;
     private final ShardStore.Settings settings;
     private final ColumnCache cache;
+    private final Turns flushes;
+    private final long bufferBytes;
     private final Merges merges;
     private final Merges.OnCaller scheduler = new Merges.OnCaller();
     private final SnapshotDeletionPolicy pins = new SnapshotDeletionPolicy(new KeepOnlyLastCommitDeletionPolicy());
@@ -52,10 +55,12 @@ final class SegmentWriter implements Closeable {
     private final MappingHistory history;
     private final IndexWriter writer;
 
-    SegmentWriter(ShardFiles files, ShardStore.Settings settings, ColumnCache cache) throws IOException {
+    SegmentWriter(ShardFiles files, ShardStore.Settings settings, SharedResources workshop) throws IOException {
         this.files = files;
         this.settings = settings;
-        this.cache = cache;
+        cache = workshop.cache();
+        flushes = workshop.flushes();
+        bufferBytes = workshop.limits().bufferBytes();
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
@@ -74,8 +79,8 @@ final class SegmentWriter implements Closeable {
     private IndexWriterConfig config() {
         return new IndexWriterConfig(Words.ANALYZER)
                 .setIndexSort(SegmentLayout.ORDER)
-                // A memtable becomes exactly one segment, so that segments never overlap in sequence.
-                .setRAMBufferSizeMB(1024)
+                // One thread adds the rows in order, so segments never overlap in sequence, wherever they end.
+                .setRAMBufferSizeMB((double) bufferBytes / (1 << 20))
                 .setCommitOnClose(false)
                 .setUseCompoundFile(true)
                 .setIndexDeletionPolicy(pins)
@@ -97,13 +102,17 @@ final class SegmentWriter implements Closeable {
         return WarmSet.of(cache, settings.index());
     }
 
+    /** Writes it as one segment or more, once it is this shard's turn. */
     void add(Memtable memtable) throws IOException {
-        for (var entries = memtable.toLucene(); entries.hasNext(); ) {
-            writer.addDocument(entries.next());
+        try (Turns.Turn _ = flushes.take(memtable.bytesToFlush(bufferBytes))) {
+            for (var entries = memtable.toLucene(); entries.hasNext(); ) {
+                writer.addDocument(entries.next());
+            }
+            writer.flush();
         }
     }
 
-    /** Flushes what was added, and opens the index as it now is. */
+    /** Opens the index as it now is. */
     DirectoryReader open() throws IOException {
         return DirectoryReader.open(writer);
     }

@@ -1,6 +1,7 @@
 package io.cutline.shard.store;
 
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.Turns;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Shard;
 import io.cutline.shard.Write;
@@ -20,7 +21,8 @@ import java.util.Optional;
 import org.apache.lucene.index.DirectoryReader;
 
 /**
- * What a shard holds now. Writes, look-ups and changes of view take its lock, which is never held while writing to disk.
+ * What a shard holds now. Writes, look-ups and changes of view take its lock, which is never held while writing to disk,
+ * though an update of a wide document waits under it for its turn.
  * Opening a reader takes no lock.
  */
 final class ShardState {
@@ -70,13 +72,14 @@ final class ShardState {
         return bytes;
     }
 
-    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
+    synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Turns.Turn turn)
+            throws IOException {
         requireOpen();
         if (parser == null || !mapping.equals(parser.mapping())) {
             parser = new DocumentParser(mapping);
             history.change(mapping, progress.maxSeqNo() + 1);
         }
-        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp);
+        EntryApplier applier = new EntryApplier(view, parser, progress, lastChange, stamp, turn);
         List<WriteResult> results = new ArrayList<>(writes.size());
         try {
             for (Write write : writes) {

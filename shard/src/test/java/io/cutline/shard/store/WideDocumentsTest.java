@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.Op;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardReader;
@@ -17,6 +21,7 @@ import io.cutline.shard.WriteResult;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a shard holds at once is bounded in bytes, however wide its documents are. */
 class WideDocumentsTest {
     private static final int ROWS = 3_000;
+    private static final Mapping NOTES = new Mapping(
+            List.of(new Mapping.Field("key", FieldType.KEYWORD), new Mapping.Field("note", FieldType.TEXT)));
 
     @Test
     void aScanEndsItsPagesEarlyAndCanGoOnFromEach(@TempDir Path folder) throws IOException {
@@ -89,12 +96,80 @@ class WideDocumentsTest {
         }
     }
 
+    @Test
+    void aRefusalQuotesOnlyTheStartOfAWideKey(@TempDir Path folder) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            String key = "\uD83D\uDE00".repeat(20_000);
+
+            WriteResult result = apply(one, List.of(index("d", "{\"" + key + "\":1,\"" + key + "\":2}")))
+                    .getFirst();
+
+            assertThat(((WriteResult.Failed) result).reason())
+                    .hasSizeLessThan(2_100)
+                    .endsWith("\uDE00...");
+        }
+    }
+
+    @Test
+    void aProjectionStopsCopyingTextThatItHasNoRoomFor(@TempDir Path folder) throws IOException {
+        long budget = 8 << 20;
+        Limits limits = new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60));
+        var byKey = new ScanSpec(
+                List.of(new Column("note", Type.TEXT), OneShard.COLUMNS.get(1)),
+                Expr.TRUE,
+                List.of(new ScanSpec.Terms(1, Vector.of(Type.TEXT, List.of("wide")))),
+                List.of(0));
+        try (OneShard one = new OneShard(folder, limits)) {
+            apply(
+                    one,
+                    NOTES,
+                    IntStream.range(0, ROWS)
+                            .mapToObj(n -> note("d" + n, "k" + n, "short"))
+                            .toList());
+            for (int scan = 0; scan < 6; scan++) {
+                inAnyOrder(one, byKey);
+                one.background.pass(1);
+                one.background.runAll();
+            }
+            assertThat(one.store.projectedScans()).isPositive();
+
+            for (int version = 0; version < 30; version++) {
+                String text = version + "x".repeat(1 << 20);
+                apply(one, NOTES, List.of(note("d", "wide", text)));
+                one.background.pass(1);
+                one.background.runAll();
+                assertThat(inAnyOrder(one, byKey)).containsExactly(List.of(text));
+                assertThat(one.store.cachedBytes()).isLessThan(budget);
+            }
+        }
+        assertThat(limits.pool().child(MemoryUse.COLUMNS).usedBytes()).isLessThan(1 << 20);
+    }
+
+    /** Only such a scan may read a projection. */
+    private static List<List<Object>> inAnyOrder(OneShard one, ScanSpec spec) {
+        List<List<Object>> rows = new ArrayList<>();
+        try (ShardReader reader = Scans.open(one.shard, one.shard.maxSeqNo())) {
+            one.store
+                    .scanner(OneShard.INDEX, spec)
+                    .scanAll(List.of(reader), Optional.empty(), batch -> rows.addAll(Scans.boxed(batch)));
+        }
+        return rows;
+    }
+
     private static boolean failedWith(WriteResult result, ErrorCode code) {
         return result instanceof WriteResult.Failed failed && failed.code() == code;
     }
 
     private static List<WriteResult> apply(OneShard one, List<Write> writes) throws IOException {
-        return one.shard.apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), OneShard.MAPPING, writes);
+        return apply(one, OneShard.MAPPING, writes);
+    }
+
+    private static List<WriteResult> apply(OneShard one, Mapping mapping, List<Write> writes) throws IOException {
+        return one.shard.apply(new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0), mapping, writes);
+    }
+
+    private static Write note(String id, String key, String text) {
+        return index(id, "{\"key\":\"" + key + "\",\"note\":\"" + text + "\"}");
     }
 
     /** Runs of wide documents come after runs of narrow ones, so that no average can foresee them. */

@@ -1,0 +1,76 @@
+package io.cutline.core.memory;
+
+import java.util.concurrent.Semaphore;
+
+/**
+ * Bounds the memory of one kind of work that cannot be refused, such as applying what a log has committed, by making it wait.
+ * Thread-safe. Whoever holds a turn must not wait for another of the same kind, nor for a lock under which one is awaited.
+ *
+ * <p>Small jobs and large ones have a lane each, so that no small one waits for a queue of large ones. The lanes are part of the
+ * heap's slack. A job that is wider than its lane runs alone in it, and the rest is charged to the pool, where caches give way.
+ */
+public final class Turns {
+    /** A job of up to this size takes no turn. */
+    private static final long TRIFLING_BYTES = 1 << 20;
+
+    private static final int LANES_PER_POOL = 6;
+    private static final int SMALL_JOBS_PER_LANE = 4;
+
+    private final ChildPool pool;
+    private final int laneBytes;
+    private final Semaphore small;
+    private final Semaphore large;
+
+    public Turns(MemoryPool memory) {
+        pool = memory.child(MemoryUse.WIDE_DOCUMENTS);
+        laneBytes = Math.clamp(pool.limitBytes() / LANES_PER_POOL, 1, Integer.MAX_VALUE);
+        small = new Semaphore(laneBytes, true);
+        large = new Semaphore(laneBytes, true);
+    }
+
+    /** Waits until there is room for a job of about this size. */
+    public Turn take(long bytes) {
+        Turn turn = new Turn();
+        turn.growTo(bytes);
+        return turn;
+    }
+
+    /** For one thread. */
+    public final class Turn implements AutoCloseable {
+        private Semaphore lane = small;
+        private int permits;
+        private long chargedBytes;
+
+        private Turn() {}
+
+        /** For a job that finds its size as it goes. A small one queues again. A large one holds too much to wait, and is charged. */
+        public void growTo(long bytes) {
+            if (bytes <= Math.max(TRIFLING_BYTES, permits + chargedBytes)) {
+                return;
+            }
+            if (lane.equals(small)) {
+                close();
+                lane = bytes <= laneBytes / SMALL_JOBS_PER_LANE ? small : large;
+                permits = (int) Math.min(bytes, laneBytes);
+                lane.acquireUninterruptibly(permits);
+            }
+            charge(bytes - permits - chargedBytes);
+        }
+
+        private void charge(long bytes) {
+            if (bytes > 0) {
+                pool.makeRoom(Math.min(bytes, pool.allowanceBytes() - pool.usedBytes()));
+                pool.record(bytes);
+                chargedBytes += bytes;
+            }
+        }
+
+        @Override
+        public void close() {
+            pool.release(chargedBytes);
+            lane.release(permits);
+            chargedBytes = 0;
+            permits = 0;
+        }
+    }
+}

@@ -1,0 +1,37 @@
+# Ordinary writes ended nodes
+
+Three things grew with writes, and had no bound in bytes.
+
+## Refusals
+
+`refused_documents_end_nodes.py`. Every replica keeps its last 50,000 results, in case a write is sent again, and a refusal quoted the whole of a wide key.
+
+A reason now ends after 1,000 characters. All a node's replicas share one budget for their results (`Shares`). While there is room any may take it, and
+after that a replica that holds more than an equal share forgets its oldest. It already knew how to say that it has forgotten.
+`RecentOutcomesTest` and `WideDocumentsTest.aRefusalQuotesOnlyTheStartOfAWideKey` fail without that.
+
+The cost: on a node with many busy groups, a write that is resent after a failover may find its result forgotten sooner. It then gets 503, and is never applied twice.
+
+## A projection's text
+
+`projection_keeps_wide_text.py`. A projection copied the text of each later write onto the heap, and was rebuilt by the number of writes alone.
+
+It now asks before it grows, and is charged to `columns` at once. All such text may have a quarter of the columns' limit. A projection that is refused stops
+following, as it does when a dictionary is full, and scans read the shards until it is built again.
+`WideDocumentsTest.aProjectionStopsCopyingTextThatItHasNoRoomFor` fails without that.
+
+## Raft's caches
+
+`raft_caches_end_node.py`. Ratis keeps each log's open file and the one before on the heap, 4 to 8 MB a group. After a start it also keeps every file that it replays,
+until it next closes one.
+
+The logs now share a budget in the same way. `LogCache` drops the closed files of a log that is over its share. Ratis cannot read an open file back, so that is closed
+early, as Ratis itself does after a snapshot. Ratis has no setting for either, so `LogCache` uses reflection, and a new version of Ratis must pass `LogCacheTest`, which fails without the fix.
+
+The cost falls only on a node that is over the budget. Its log files are smaller, so the eight spare ones cover a shorter absence, and a follower that
+lags is fed from disk. No format or protocol changed.
+
+## What is left
+
+The two budgets are bounded, but lie in the heap's slack. Each group still has its own threads, a direct buffer of 256 KB, and Ratis's index of its log, so an index
+of thousands of groups can still starve a node. A projection still holds the documents that it has yet to follow, and follows late while merges have the threads.

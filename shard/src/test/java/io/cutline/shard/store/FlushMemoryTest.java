@@ -1,0 +1,175 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.Lookup;
+import io.cutline.shard.Shard;
+import io.cutline.shard.Write;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.IORunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What it takes to move documents to Lucene is bounded for a whole node, whatever they say and however many shards it has. */
+class FlushMemoryTest {
+    private static final Mapping TEXTS = new Mapping(List.of(new Mapping.Field("body", FieldType.TEXT)));
+    private static final long MEMTABLE_BYTES = 1 << 20;
+
+    private final MemoryPool pool =
+            MemoryPool.withLimits(Map.of(MemoryUse.MEMTABLES, 16L << 20, MemoryUse.WIDE_DOCUMENTS, 24L << 20));
+    private final ChildPool wide = pool.child(MemoryUse.WIDE_DOCUMENTS);
+    private final Limits limits = new Limits(pool, MEMTABLE_BYTES, Duration.ofHours(1));
+    private final ManualBackground background = new ManualBackground();
+    private final LuceneShardStore store = new LuceneShardStore(
+            limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
+    private final AtomicInteger atDisk = new AtomicInteger();
+    private final List<FutureTask<Void>> tasks = new ArrayList<>();
+    private volatile CompletableFuture<Void> diskWorks = CompletableFuture.completedFuture(null);
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void close() {
+        diskWorks.complete(null);
+        store.close();
+    }
+
+    @Test
+    void manyDifferentWordsEndASegmentBeforeTheMemtableEnds() throws IOException {
+        Shard shard = OneShard.open(store, folder);
+        for (int version = 0; version < 8; version++) {
+            apply(shard, words("d" + version % 3, version, 15_000));
+        }
+        apply(shard, new Write.Delete("d0", Optional.empty()));
+        shard.commit();
+        try (Shard.CommitFiles commit = shard.pinCommit()) {
+            assertThat(commit.names()).filteredOn(name -> name.endsWith(".cfs")).hasSizeGreaterThan(1);
+        }
+        shard.close();
+
+        Shard reopened = OneShard.open(store, folder);
+        assertThat(reopened.get("d0")).isInstanceOf(Lookup.Deleted.class);
+        assertThat(((Lookup.Found) reopened.get("d1")).source())
+                .isEqualTo(words("d1", 7, 15_000).source());
+        assertThat(((Lookup.Found) reopened.get("d2")).source())
+                .isEqualTo(words("d2", 5, 15_000).source());
+    }
+
+    @Test
+    void wideDocumentsAreFlushedOneAtATimeAndChargedAndSmallOnesPassThem() throws Exception {
+        List<Shard> shards = open(3);
+        apply(shards.get(0), words("d", 0, 100_000));
+        apply(shards.get(1), words("d", 0, 100_000));
+        apply(shards.get(2), words("d", 0, 10));
+        diskWorks = new CompletableFuture<>();
+
+        runUntilItWaits(shards.get(0)::commit);
+        runUntilItWaits(shards.get(1)::commit);
+        assertThat(atDisk).hasValue(1);
+        assertThat(wide.usedBytes()).isPositive();
+        runUntilItWaits(shards.get(2)::commit);
+        assertThat(atDisk).hasValue(2);
+
+        finish();
+    }
+
+    @Test
+    void aTinyUpdateOfAWideDocumentWaitsUntilAnotherHasBeenFlushed() throws Exception {
+        List<Shard> shards = open(2);
+        for (Shard shard : shards) {
+            apply(shard, words("d", 0, 200_000));
+        }
+        Write update =
+                new Write.Update("d", "{\"n\":1}".getBytes(StandardCharsets.UTF_8), Optional.empty(), Optional.empty());
+        diskWorks = new CompletableFuture<>();
+
+        shards.forEach(shard -> runUntilItWaits(() -> apply(shard, update)));
+        assertThat(shards).map(Shard::maxSeqNo).containsExactly(1L, 0L);
+
+        finish();
+        assertThat(shards).map(Shard::maxSeqNo).containsOnly(1L);
+    }
+
+    @Test
+    void writersWhoseMemtablesAreEachBelowTheAverageCannotOutrunTheFlushes() {
+        MemtableMemory memory = new MemtableMemory(limits);
+        long held = 0;
+        for (long bytes = MEMTABLE_BYTES; bytes > MEMTABLE_BYTES / 2; bytes -= 1000) {
+            memory.resize(0, bytes);
+            if (memory.pressureOn(bytes) == MemtableMemory.Pressure.FLUSH_NOW) {
+                memory.resize(bytes, 0);
+            } else {
+                held += bytes;
+            }
+        }
+        assertThat(held).isLessThanOrEqualTo(20 << 20);
+    }
+
+    private void beforeDiskWrite() {
+        if (!diskWorks.isDone()) {
+            atDisk.incrementAndGet();
+            diskWorks.join();
+        }
+    }
+
+    private List<Shard> open(int count) throws IOException {
+        List<Shard> shards = new ArrayList<>();
+        for (int number = 0; number < count; number++) {
+            shards.add(OneShard.open(store, folder.resolve("shard" + number)));
+        }
+        return shards;
+    }
+
+    /** For the disk, or for a turn. */
+    private void runUntilItWaits(IORunnable work) {
+        tasks.add(new FutureTask<>(() -> {
+            work.run();
+            return null;
+        }));
+        Thread thread = Thread.ofPlatform().daemon().start(tasks.getLast());
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> List.of(thread.getStackTrace())
+                                .toString()
+                                .matches(".*(CompletableFuture.join|Semaphore.acquire).*")
+                        && thread.getState() == Thread.State.WAITING);
+    }
+
+    private void finish() throws Exception {
+        diskWorks.complete(null);
+        for (FutureTask<Void> task : tasks) {
+            task.get();
+        }
+        assertThat(wide.usedBytes()).isZero();
+    }
+
+    private static void apply(Shard shard, Write write) throws IOException {
+        shard.apply(new Shard.Stamp(shard.appliedLogIndex() + 1, 1, 0), TEXTS, List.of(write));
+    }
+
+    private static Write.Index words(String id, int version, int count) {
+        String source = IntStream.range(version * count, (version + 1) * count)
+                .mapToObj(word -> "w" + word)
+                .collect(Collectors.joining(" ", "{\"body\":\"", "\"}"));
+        return new Write.Index(id, source.getBytes(StandardCharsets.UTF_8), Optional.empty());
+    }
+}
