@@ -72,7 +72,7 @@ no later one founds anything. If every folder has been emptied it says so at onc
 
 `FormingTest.aSoleSeedWipedAfterAPowerCutFoundsNothing` failed before the change, with the seed in a cluster of its own.
 What remains: `init` on a wiped sole seed whose cluster is down does found a second cluster, as it was told to. And an *old* disk of a sole
-seed, from its time alone, still goes on alone.
+seed, from its time alone, still goes on alone. Both were closed later: [a sole seed now admits nobody](bug-04-sole-seed.md).
 
 ## What went wrong
 
@@ -97,4 +97,3 @@ of them an index of 12 shards opened in 3.5 s, and a deletion was acknowledged b
 
 - Each change sent the whole state to every node: 3.8 KB with 110 nodes and 12 groups. [It has deltas now](control-plane.md).
 - Health asks every node each time, through a tree. That keeps it current, and makes it too dear to poll fast on a large cluster.
-- The seeds of a cluster must be given the same list. Nothing checks that.

@@ -89,7 +89,7 @@ public final class ClusterNode implements AutoCloseable {
         RaftHost raft =
                 own(new RatisHost(health.transport(), own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
         Scheduler scheduler = own(new ThreadScheduler("metadata"));
-        discovery = own(new Discovery(self, config.seeds(), transport, folder));
+        discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
         catalog = new MetadataClient(
                 self,
                 detours.withoutPings(),

@@ -16,6 +16,7 @@ import java.util.Optional;
  * @param http where clients reach it. Only passed on, as is {@code sql}
  * @param zone what it may fail together with, such as a rack or a building, or empty
  * @param seeds transport addresses. The nodes that found a cluster are given the same list, and are in it
+ * @param seedsKeptUp whether whatever starts this node makes every new node one of its seeds, so that it may grow from one
  * @param rebuildAfter how long a node may stay away before its replicas are rebuilt elsewhere
  * @param tls without it the transport is in clear, and answers anyone
  */
@@ -29,6 +30,7 @@ public record NodeConfig(
         String zone,
         NodeTraits traits,
         List<String> seeds,
+        boolean seedsKeptUp,
         Duration rebuildAfter,
         Optional<PeerTls> tls) {
     public static final Duration DEFAULT_REBUILD_AFTER = Duration.ofSeconds(60);

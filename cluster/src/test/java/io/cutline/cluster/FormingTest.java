@@ -223,6 +223,37 @@ class FormingTest {
         }
     }
 
+    /** With no other seed, it would go on alone from this old disk, and found a second cluster on an empty one. */
+    @Test
+    @Execution(CONCURRENT)
+    void aSoleSeedAdmitsNobodyUntilItHasAnother() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).startedByHand().start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 1);
+            cluster.write("a", 20);
+            cluster.start(1);
+            assertThatThrownBy(cluster.node(1).found(Duration.ofSeconds(4))::join)
+                    .hasMessageContaining("no cluster was founded");
+            assertThat(cluster.node(1).clusterId()).isEmpty();
+            cluster.stop(0);
+            Path fromItsTimeAlone = cluster.copyDisk(0);
+
+            cluster.seeds(2);
+            cluster.start(0);
+            eventually().until(() -> cluster.state().metadata().members().size() == 2);
+            cluster.awaitGreen();
+            cluster.write("a", 20);
+            cluster.crash(0, 1);
+            cluster.wipe(0);
+            assertThatThrownBy(cluster.start(0).node(0).found(Duration.ofSeconds(2))::join)
+                    .hasMessageContaining("Every seed must be up");
+            cluster.crash(0);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.start(0, 1).awaitHealth(Health.Status.YELLOW);
+            cluster.assertNothingLost("a");
+        }
+    }
+
     @Test
     @Execution(CONCURRENT)
     void amongThreeNodesAWriteWaitsForASecondReplica() throws IOException {

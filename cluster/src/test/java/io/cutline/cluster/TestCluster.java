@@ -47,6 +47,7 @@ final class TestCluster implements AutoCloseable {
     private final Map<Integer, ClusterNode> running = new ConcurrentHashMap<>();
     private final Map<String, Long> acknowledged = new HashMap<>();
     private List<String> seeds;
+    private boolean seedsKeptUp = true;
     private boolean founded;
     private Duration rebuildAfter = Duration.ofMinutes(10);
 
@@ -61,6 +62,12 @@ final class TestCluster implements AutoCloseable {
         seeds = IntStream.range(0, count)
                 .mapToObj(node -> "localhost:" + port(node))
                 .toList();
+    }
+
+    /** As under {@code cutline node}. Otherwise a sole seed lets the cluster grow, as under {@code cutline cluster}. */
+    TestCluster startedByHand() {
+        seedsKeptUp = false;
+        return this;
     }
 
     /** Holding a block's first port keeps other tests off it, also while a node is down. */
@@ -127,6 +134,7 @@ final class TestCluster implements AutoCloseable {
                 "",
                 NodeTraits.DEFAULT,
                 seeds,
+                seedsKeptUp,
                 rebuildAfter,
                 Optional.empty());
         running.put(node, ClusterNode.start(config, new SimpleMeterRegistry()));

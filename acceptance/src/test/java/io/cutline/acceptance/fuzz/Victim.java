@@ -79,6 +79,7 @@ final class Victim implements AutoCloseable {
                 "",
                 NodeTraits.DEFAULT,
                 List.of(text(transport)),
+                false,
                 NodeConfig.DEFAULT_REBUILD_AFTER,
                 Optional.empty());
         try {

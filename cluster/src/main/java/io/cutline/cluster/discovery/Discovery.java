@@ -4,6 +4,7 @@ import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -18,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +59,7 @@ public final class Discovery implements AutoCloseable {
     private final List<String> seeds;
     private final NettyTransport transport;
     private final DataFolder folder;
+    private final AddressBook addressBook;
     private final UUID process = UUID.randomUUID();
     private final ThreadScheduler thread = new ThreadScheduler("discovery");
     private final long startNanos = thread.nanoTime();
@@ -76,23 +77,51 @@ public final class Discovery implements AutoCloseable {
     private int roundsAdrift;
     private int nextSeed;
     private boolean metItsCluster;
-    private volatile Set<String> justGreeted = Set.of();
+    private volatile Optional<String> firstSeed = Optional.empty();
+    /** Whether this node, at its next start, will have a seed other than itself. */
+    private volatile boolean hasOtherSeed;
+
     private long complainAtNanos;
     private boolean closed;
 
-    public Discovery(NodeInfo self, List<String> seeds, NettyTransport transport, DataFolder folder)
+    /** @param seedsKeptUp whether every node that joins will be among this one's seeds at its next start */
+    public Discovery(
+            NodeInfo self, List<String> seeds, boolean seedsKeptUp, NettyTransport transport, DataFolder folder)
             throws IOException {
         this.self = self;
         this.seeds = seeds;
         this.transport = transport;
         this.folder = folder;
+        hasOtherSeed = seedsKeptUp;
+        addressBook = new AddressBook(transport);
         roster = folder.readRoster();
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(known -> transport.joinCluster(known.cluster()));
         transport.serve(GREET, (_, caller) -> {
+            if (caller.roster().isEmpty() && mustStayAlone()) {
+                throw ErrorCode.BAD_REQUEST.error(
+                        "node ",
+                        self.name(),
+                        " at ",
+                        self.transport(),
+                        " admits no second node while it has no other seed. Restart it with ",
+                        caller.address(),
+                        " added to its --seeds");
+            }
             callers.put(caller.address(), caller);
             return CompletableFuture.completedFuture(hello());
         });
+    }
+
+    /**
+     * A node that is its own only seed could not tell, on an old or empty disk, that its cluster had grown. It would go on alone, or
+     * found another when told to, and what it acknowledged would be lost.
+     */
+    private boolean mustStayAlone() {
+        return !hasOtherSeed
+                && lastState.nodes().size() < 2
+                && roster.filter(known -> known.group().hosts().equals(List.of(self.name())))
+                        .isPresent();
     }
 
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
@@ -132,7 +161,7 @@ public final class Discovery implements AutoCloseable {
                     requestsToFound.decrementAndGet();
                     if (timeout != null) {
                         throw ErrorCode.UNAVAILABLE.error(
-                                "no cluster was founded in time. Every seed must be up, and be in its own --seeds.",
+                                "no cluster was founded in time. Every seed must be up, and be in its own --seeds, and those lists must agree.",
                                 silence());
                     }
                     return null;
@@ -164,8 +193,15 @@ public final class Discovery implements AutoCloseable {
                 .distinct()
                 .toList();
         String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
-        actOn(new DiscoveryRound(
-                hello(), List.of(), greet(List.of(address)).getFirst().stream().toList()));
+        List<Hello> others = takeCallers();
+        greet(address).join().ifPresent(others::add);
+        actOn(new DiscoveryRound(hello(), List.of(), others));
+    }
+
+    private List<Hello> takeCallers() {
+        List<Hello> taken = new ArrayList<>();
+        callers.keySet().forEach(address -> taken.add(callers.remove(address)));
+        return taken;
     }
 
     /** The newest roster known. Empty until the one on disk has been checked against the seeds. */
@@ -178,16 +214,9 @@ public final class Discovery implements AutoCloseable {
         return refused;
     }
 
-    /** Takes in a new state. Its addresses replace a roster's, but a node that has just greeted may have told of a newer one. */
+    /** Takes in a new state. */
     public void update(ClusterState state) {
-        for (NodeInfo node : state.nodes().values()) {
-            NodeInfo before = lastState.nodes().get(node.name());
-            if (before == null
-                    ? !justGreeted.contains(node.name())
-                    : !before.transport().equals(node.transport()) || (node.up() && !before.up())) {
-                transport.learn(node.name(), node.transport());
-            }
-        }
+        addressBook.list(state.nodes());
         if (seeds.size() == 1 && lastState.nodes().size() < 2 && state.nodes().size() >= 2) {
             LOG.warn(
                     "The cluster has several nodes and one seed. If that seed returns with a disk from its time alone while "
@@ -202,20 +231,20 @@ public final class Discovery implements AutoCloseable {
         Map<String, Optional<Hello>> bySeed = following ? Map.of() : greetSeeds(joined);
         List<Optional<Hello>> answers = List.copyOf(bySeed.values());
         List<String> asked = List.copyOf(bySeed.keySet());
-        List<Hello> others = new ArrayList<>();
-        callers.keySet().forEach(address -> others.add(callers.remove(address)));
+        List<Hello> others = takeCallers();
         if (!following) {
-            Stream<Roster> rosters = Stream.concat(
+            List<String> voters = Stream.concat(
                             Stream.of(hello()),
                             Stream.concat(others.stream(), answers.stream().flatMap(Optional::stream)))
-                    .flatMap(hello -> hello.roster().stream());
-            List<String> voters = rosters.flatMap(known -> known.addresses().values().stream())
+                    .flatMap(Hello::votersAddresses)
                     .distinct()
                     .filter(address -> !asked.contains(address))
                     .toList();
             greet(voters).forEach(answer -> answer.ifPresent(others::add));
         }
         DiscoveryRound round = new DiscoveryRound(hello(), answers, others);
+        firstSeed = round.firstSeed().or(() -> firstSeed);
+        hasOtherSeed = hasOtherSeed || round.hasOtherSeed();
         if (!joined) {
             round.refusal().ifPresent(refused::complete);
             complainOfWaiting();
@@ -250,12 +279,12 @@ public final class Discovery implements AutoCloseable {
 
     private void actOn(DiscoveryRound round) {
         List<Hello> peers = round.cluster().map(round::peersIn).orElse(List.of());
-        justGreeted = peers.stream().map(Hello::name).collect(Collectors.toSet());
         metItsCluster = metItsCluster || !peers.isEmpty();
         peers.forEach(peer -> {
-            transport.learn(peer.name(), peer.address());
+            addressBook.greetedBy(peer);
             peer.roster().ifPresent(this::adopt);
         });
+        settleDisputes();
         round.founding().filter(founded -> hasListenedEnough(founded, round)).ifPresent(founded -> {
             LOG.info(
                     "Founding cluster {} with voters {}",
@@ -265,6 +294,16 @@ public final class Discovery implements AutoCloseable {
         });
         checked = checked
                 || roster.filter(known -> hasListenedEnough(known, round)).isPresent();
+    }
+
+    private void settleDisputes() {
+        List<AddressBook.Dispute> disputes = addressBook.disputes();
+        Iterator<Optional<Hello>> answers = greet(
+                        disputes.stream().map(AddressBook.Dispute::listed).toList())
+                .iterator();
+        Optional<UUID> cluster = roster.map(Roster::cluster);
+        disputes.forEach(dispute -> addressBook.settle(
+                dispute, answers.next().filter(answer -> answer.cluster().equals(cluster))));
     }
 
     /** A roster that names this node alone may be from before the cluster grew, which a silent seed might know. */
@@ -346,7 +385,16 @@ public final class Discovery implements AutoCloseable {
     }
 
     private Hello hello() {
-        return new Hello(self.name(), process, self.transport(), roster, requestsToFound.get() > 0);
+        Optional<Roster> known = roster;
+        List<String> voters = known.map(Roster::group).map(GroupInfo::hosts).orElse(List.of());
+        return new Hello(
+                self.name(),
+                process,
+                self.transport(),
+                known,
+                requestsToFound.get() > 0,
+                firstSeed,
+                addressBook.claimedBy(voters));
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -69,7 +70,7 @@ record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> other
         }
         NavigableMap<String, String> founders = new TreeMap<>();
         seeds.stream().flatMap(Optional::stream).forEach(seed -> founders.put(seed.name(), seed.address()));
-        if (!founders.firstKey().equals(self.name())) {
+        if (!founders.firstKey().equals(self.name()) || !allDeferTo(founders.keySet())) {
             return Optional.empty();
         }
         int voters = InitialPlacement.votersAmong(founders.size());
@@ -78,6 +79,29 @@ record DiscoveryRound(Hello self, List<Optional<Hello>> seeds, List<Hello> other
         }
         return Optional.of(
                 new Roster(0, GroupInfo.unstarted(UUID.randomUUID(), 0, 0, List.copyOf(founders.keySet())), founders));
+    }
+
+    /**
+     * Nodes whose lists of seeds differ might each found a cluster. So every other seed, and any node on which the operator waits, must
+     * leave the founding to another of these seeds. That one does so in turn, unless it is this node.
+     */
+    private boolean allDeferTo(Set<String> founders) {
+        return Stream.concat(otherSeeds(), peers().filter(Hello::wantsFounding))
+                .allMatch(peer -> peer.firstSeed()
+                        .filter(first -> founders.contains(first) && !first.equals(peer.name()))
+                        .isPresent());
+    }
+
+    Optional<String> firstSeed() {
+        return seeds.stream()
+                .flatMap(Optional::stream)
+                .map(Hello::name)
+                .min(String::compareTo)
+                .filter(_ -> everySeedAnswered());
+    }
+
+    boolean hasOtherSeed() {
+        return otherSeeds().findAny().isPresent();
     }
 
     boolean everySeedAnswered() {

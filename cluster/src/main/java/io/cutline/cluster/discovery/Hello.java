@@ -2,22 +2,33 @@ package io.cutline.cluster.discovery;
 
 import io.cutline.cluster.disk.Roster;
 import io.cutline.core.wire.Added;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * What a node says of itself, both when it greets and when it answers.
  *
  * @param process drawn at each start. By it a node knows its own address, however that is spelled
  * @param wantsFounding whether an operator is waiting, on this node, for a new cluster to be founded
+ * @param firstSeed the first by name among its seeds, once all that it asks have answered. It would found the cluster
+ * @param votersAt the addresses from which the metadata's voters have greeted it, which may be newer than any roster's
  */
 record Hello(
         String name,
         UUID process,
         String address,
         Optional<Roster> roster,
-        @Added(tag = 0) boolean wantsFounding) {
+        @Added(tag = 0) boolean wantsFounding,
+        @Added(tag = 1, skippable = true) Optional<String> firstSeed,
+        @Added(tag = 2, skippable = true) List<String> votersAt) {
     Optional<UUID> cluster() {
         return roster.map(Roster::cluster);
+    }
+
+    /** Wherever it has heard of a voter being. */
+    Stream<String> votersAddresses() {
+        return Stream.concat(roster.stream().flatMap(known -> known.addresses().values().stream()), votersAt.stream());
     }
 }

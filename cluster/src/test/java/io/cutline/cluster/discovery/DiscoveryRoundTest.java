@@ -19,7 +19,7 @@ class DiscoveryRoundTest {
     @Test
     void exactlyOneOfManySeedsFounds() {
         List<Hello> seeds = IntStream.range(0, 120)
-                .mapToObj(node -> node == 77 ? asked("n77") : blank("n" + node))
+                .mapToObj(node -> hello("n" + node, node == 77, "n0"))
                 .toList();
         List<Roster> founded = seeds.stream()
                 .flatMap(self -> round(self, seeds.toArray(Hello[]::new)).founding().stream())
@@ -66,15 +66,20 @@ class DiscoveryRoundTest {
     }
 
     private static Hello blank(String name) {
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.empty(), false);
+        return hello(name, false, "a");
     }
 
     private static Hello asked(String name) {
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.empty(), true);
+        return hello(name, true, "a");
+    }
+
+    private static Hello hello(String name, boolean asked, String firstSeed) {
+        return new Hello(
+                name, UUID.randomUUID(), name + ":1", Optional.empty(), asked, Optional.of(firstSeed), List.of());
     }
 
     private static Hello member(String name, UUID cluster) {
         Roster roster = new Roster(1, GroupInfo.unstarted(cluster, 0, 0, List.of(name)), Map.of());
-        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.of(roster), false);
+        return new Hello(name, UUID.randomUUID(), name + ":1", Optional.of(roster), false, Optional.empty(), List.of());
     }
 }

@@ -1,10 +1,13 @@
 package io.cutline.cluster.discovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.disk.DataFolder;
+import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import java.io.IOException;
@@ -12,32 +15,146 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiscoveryTest {
-    private static final Rpc<Rpc.Empty, Rpc.Empty> ECHO =
-            Rpc.of("echo", Rpc.Lane.CONTROL, Rpc.Empty.class, Rpc.Empty.class);
+    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Rpc<Rpc.Empty, String> WHERE =
+            Rpc.of("where", Rpc.Lane.CONTROL, Rpc.Empty.class, String.class);
 
-    private static NodeInfo at(NettyTransport transport) {
-        return new NodeInfo(transport.self(), "127.0.0.1:" + transport.port(), "", "", "", true, false);
+    @TempDir
+    Path root;
+
+    private final List<Node> nodes = new ArrayList<>();
+
+    private final class Node {
+        final NettyTransport transport;
+        final DataFolder folder;
+        Discovery discovery;
+
+        Node(String name) throws IOException {
+            transport = new NettyTransport(name, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+            folder = DataFolder.open(root.resolve("disk" + nodes.size()), name);
+            transport.serve(WHERE, (_, _) -> CompletableFuture.completedFuture(address()));
+            nodes.add(this);
+        }
+
+        String address() {
+            return "127.0.0.1:" + transport.port();
+        }
+
+        NodeInfo info() {
+            return new NodeInfo(transport.self(), address(), "", "", "", true, false);
+        }
+
+        /** Its disk names these voters, and no address that holds. */
+        Node remembering(String... voters) throws IOException {
+            folder.writeRoster(new Roster(1, group(voters), Map.of()));
+            return this;
+        }
+
+        Discovery discover(Node... seeds) throws IOException {
+            discovery =
+                    new Discovery(info(), Stream.of(seeds).map(Node::address).toList(), false, transport, folder);
+            return discovery;
+        }
+
+        void start(Node... seeds) throws IOException {
+            discover(seeds).start(Optional::empty);
+        }
+
+        boolean reaches(Node other) {
+            return transport
+                    .call(other.transport.self(), WHERE, Rpc.Empty.INSTANCE, PATIENCE)
+                    .handle((address, _) -> other.address().equals(address))
+                    .join();
+        }
+
+        void stop() {
+            Optional.ofNullable(discovery).ifPresent(Discovery::close);
+            transport.close();
+            folder.close();
+        }
+    }
+
+    private static GroupInfo group(String... voters) {
+        return GroupInfo.unstarted(new UUID(0, 1), 0, 0, List.of(voters));
+    }
+
+    private static ClusterState listing(Node... listed) {
+        Map<String, NodeInfo> infos =
+                Stream.of(listed).map(Node::info).collect(Collectors.toMap(NodeInfo::name, info -> info));
+        return new ClusterState(1, infos, Map.of(), group("a", "b"));
+    }
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(Node::stop);
     }
 
     @Test
-    void theFirstStateCorrectsAnAddressFromAnOldRoster(@TempDir Path path) throws IOException {
-        InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (DataFolder folder = DataFolder.open(path, "a");
-                NettyTransport a = new NettyTransport("a", anyPort);
-                NettyTransport moved = new NettyTransport("b", anyPort);
-                Discovery discovery = new Discovery(at(a), List.of(at(a).transport()), a, folder)) {
-            moved.serve(ECHO, (_, empty) -> CompletableFuture.completedFuture(empty));
-            a.learnIfUnknown("b", at(a).transport());
-            discovery.update(new ClusterState(1, Map.of("a", at(a), "b", at(moved)), Map.of()));
-            assertThat(a.call("b", ECHO, Rpc.Empty.INSTANCE, Duration.ofMinutes(1)))
-                    .succeedsWithin(Duration.ofMinutes(1));
+    void theFirstStateCorrectsAnAddressFromAnOldRoster() throws IOException {
+        Node a = new Node("a");
+        Node moved = new Node("b");
+        a.transport.learnIfUnknown("b", a.address());
+        a.discover(a).update(listing(a, moved));
+        assertThat(a.reaches(moved)).isTrue();
+    }
+
+    @Test
+    void aSecondProcessOfANameIsReachedOnlyWhileTheListedOneIsSilent() throws IOException {
+        Node a = new Node("a").remembering("a", "b");
+        Node listed = new Node("b").remembering("a", "b");
+        Node twin = new Node("b").remembering("a", "b");
+        a.start(a);
+        a.discovery.update(listing(a, listed));
+        twin.start(a);
+        await().atMost(PATIENCE).until(() -> a.reaches(twin));
+
+        // It answers from now on, but greets nobody, as it would if it followed a leader.
+        listed.discover(a);
+        await().atMost(PATIENCE).during(Duration.ofSeconds(2)).until(() -> a.reaches(listed));
+    }
+
+    @Test
+    void votersThatAreNoSeedsFindEachOtherAtNewAddresses() throws IOException {
+        Node seed = new Node("a").remembering("b", "c");
+        Node b = new Node("b").remembering("b", "c");
+        Node c = new Node("c").remembering("b", "c");
+        for (Node node : nodes) {
+            node.start(seed);
         }
+        await().atMost(PATIENCE).until(() -> b.reaches(c) && c.reaches(b));
+    }
+
+    @Test
+    void seedsWhoseListsDifferFoundNoTwoClusters() throws IOException {
+        Node a = new Node("a");
+        Node b = new Node("b");
+        Node c = new Node("c");
+        a.discover(a, c);
+        b.discover(b, c);
+        c.discover(a, b, c);
+        CompletableFuture<Void> founded = c.discovery.found(PATIENCE);
+        // Held back, so that b decides before it can hear of the cluster that a would found.
+        Stream.of(b, c).forEach(node -> node.discovery.start(Optional::empty));
+        await().atMost(PATIENCE)
+                .during(Duration.ofSeconds(2))
+                .until(() -> b.folder.readRoster().isEmpty());
+
+        a.discovery.start(Optional::empty);
+        assertThat(founded).succeedsWithin(PATIENCE);
+        await().atMost(PATIENCE).until(b.discovery::roster, Optional::isPresent);
+        assertThat(b.discovery.roster().orElseThrow().group().members()).containsExactly("a", "c");
     }
 }

@@ -42,6 +42,10 @@ final class NodeCommand implements Callable<Integer> {
             description = "Transport addresses. The nodes that found a cluster get the same list, and are in it.")
     List<String> seeds;
 
+    /** For {@code cutline cluster}, which gives each node all the others as seeds at every start. */
+    @Option(names = "--seeds-kept-up", hidden = true)
+    boolean seedsKeptUp;
+
     @Option(
             names = "--bind",
             paramLabel = "ADDR",
@@ -110,6 +114,7 @@ final class NodeCommand implements Callable<Integer> {
                 zone,
                 new NodeTraits(Runtime.getRuntime().availableProcessors(), !noData, !noQueries),
                 seeds,
+                seedsKeptUp,
                 rebuildAfter,
                 credentials.isPresent() ? Optional.of(credentials.get().forPeers()) : Optional.empty());
         ClassPreloader.run();

@@ -34,6 +34,7 @@ final class Processes {
                         "--name=" + node.name(),
                         "--data=" + node.data(),
                         "--seeds=" + String.join(",", layout.transports()),
+                        "--seeds-kept-up",
                         "--transport-port=" + Address.parse(node.transport()).port(),
                         "--http-port=" + Address.parse(node.http()).port(),
                         "--sql-port=" + Address.parse(node.sql()).port(),
