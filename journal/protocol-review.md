@@ -42,8 +42,8 @@ Now a loss can be accepted on any index. And with each answer a leader gives its
 the ledger held when it was asked, writes are gone, whatever the clocks did. The ledger then moves that index to the
 start of its next epoch, so the verdict outlasts the assembler, and queries fail with the command to run.
 
-This is a net with holes: it misses a loss that new writes cover before the first answer, and one of writes that no cut
-had held. Health stays green. A false verdict would need an operator, so it matters that the cut simulation, where a
+This is a net with a hole: it misses a loss of writes that no cut had held. It also missed one that new writes covered before the first
+answer, [until the ledger named entries](bug-10-lost-numbers-used-again.md). Health stays green. A false verdict would need an operator, so it matters that the cut simulation, where a
 verdict shows as a stuck index, gave none in 5,000 seeds.
 
 ## A second look

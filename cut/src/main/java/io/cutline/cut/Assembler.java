@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,23 +128,23 @@ final class Assembler {
         Ledger whenAsked = ledger;
         branches.ask(nodes, round.instant(), round.instant(), answers -> {
             if (!answers.groups().isEmpty()) {
-                endEpochsWithLosses(whenAsked, answers);
                 round.add(answers);
+                endEpochsWithLosses(whenAsked, round, answers.groups()::containsKey);
                 answers.groups().keySet().forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
                 publishNewest();
             }
         });
     }
 
-    /** The next post stores the verdict, so it stands when new writes have hidden the loss. */
-    private void endEpochsWithLosses(Ledger whenAsked, CutCalls.Answers answers) {
+    /** The next post stores the verdict, so it stands for good. Every cut in {@code earlier} must be from before the round's instant. */
+    private void endEpochsWithLosses(Ledger earlier, Round round, Predicate<UUID> groups) {
         for (IndexInfo index : openIndices(catalog.state())) {
-            for (GroupInfo group : index.groups()) {
-                Cut.Numbers newest = answers.newest().get(group.id());
-                if (newest != null && whenAsked.showsLoss(index, group, newest) && !ledger.hasEnded(index)) {
+            for (int place = 0; place < index.groups().size(); place++) {
+                UUID group = index.groups().get(place).id();
+                if (groups.test(group) && earlier.showsLoss(index, place, round) && !ledger.hasEnded(index)) {
                     LOG.error(
                             "Group {} of index [{}] has lost writes. Queries fail until an operator accepts that",
-                            group.id(),
+                            group,
                             index.name());
                     ledger = ledger.ending(index);
                 }
@@ -173,13 +174,16 @@ final class Assembler {
     }
 
     private void publish(Round round, ClusterState state) {
-        Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
-        openIndices(state).stream()
+        // An earlier round may have been published since this one was asked.
+        endEpochsWithLosses(ledger, round, _ -> true);
+        List<IndexInfo> covered = openIndices(state).stream()
                 .filter(index -> round.isComplete(index) && !ledger.hasEnded(index))
-                .forEach(index -> answers.put(index.uuid(), round.numbers(index)));
+                .toList();
+        Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
+        covered.forEach(index -> answers.put(index.uuid(), round.numbers(index)));
         Cut cut = ledger.next(answers);
         // Even a post that fails may take effect, so its id and numbers are spent.
-        ledger = pruned(ledger.with(cut));
+        ledger = pruned(ledger.with(cut).marking(covered, round));
         publishedInstant = round.instant();
         posting = true;
         metadataBlob

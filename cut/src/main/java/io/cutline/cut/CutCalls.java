@@ -1,6 +1,8 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.Timeline;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +42,11 @@ final class CutCalls {
     /** For the receiver, and through it for the nodes {@code below}. */
     record Question(Bracket bracket, List<String> below) {}
 
-    /** By group, the numbers that one node vouches for, and the newest that it has. */
-    record Answers(Map<UUID, Cut.Numbers> groups, Map<UUID, Cut.Numbers> newest) {}
+    /** By group, the numbers that one node vouches for, the newest that it has, and the entries behind both. */
+    record Answers(
+            Map<UUID, Cut.Numbers> groups,
+            Map<UUID, Cut.Numbers> newest,
+            @Added(tag = 0, skippable = true) Map<UUID, Timeline.Origin> origins) {}
 
     /** {@code before} was read on the receiver's own clock before the cut's instant, and dates the cut there. */
     record Publication(Cut cut, Reading before, List<String> below) {}

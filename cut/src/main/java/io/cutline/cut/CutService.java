@@ -1,6 +1,7 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.LocalShards;
+import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.relay.Tree;
@@ -38,6 +39,7 @@ public final class CutService implements Cuts {
     private final CutRetention retention;
     private final Branches branches;
     private final Arrivals arrivals;
+    private final CheckedShards checkedShards;
     private final long clock;
     private Optional<Assembler> assembler = Optional.empty();
 
@@ -72,6 +74,7 @@ public final class CutService implements Cuts {
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, tree);
         this.branches = new Branches(transport, scheduler, health, catalog, tree, this::relay);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
+        this.checkedShards = new CheckedShards(shards, catalog);
         this.clock = random.nextLong();
     }
 
@@ -88,6 +91,7 @@ public final class CutService implements Cuts {
         transport.serve(CutCalls.PUBLISH, (_, published) -> {
             if (published.before().clock() == clock) {
                 scheduler.execute(() -> {
+                    checkedShards.note(published.cut());
                     branches.publish(
                             published.below(),
                             published.cut(),
@@ -105,6 +109,11 @@ public final class CutService implements Cuts {
         arrivals.serve();
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
+    }
+
+    /** The shards that may be read at a cut. */
+    public LocalShards shards() {
+        return checkedShards;
     }
 
     /** Keeps these numbers readable on every replica for some seconds, in place of those that this node last gave here. */
@@ -136,6 +145,7 @@ public final class CutService implements Cuts {
     private CompletableFuture<CutCalls.Answers> answer(CutCalls.Bracket bracket) {
         Map<UUID, Cut.Numbers> vouched = Collections.synchronizedMap(new LinkedHashMap<>());
         Map<UUID, Cut.Numbers> newest = Collections.synchronizedMap(new LinkedHashMap<>());
+        Map<UUID, Timeline.Origin> origins = Collections.synchronizedMap(new LinkedHashMap<>());
         List<CompletableFuture<Void>> groups = new ArrayList<>();
         if (bracket.clock() == clock) {
             for (IndexInfo index : catalog.state().indices().values()) {
@@ -145,13 +155,14 @@ public final class CutService implements Cuts {
                             .thenAccept(answer -> answer.ifPresent(numbers -> {
                                 vouched.put(group.id(), new Cut.Numbers(index.epoch(), numbers.seqNos()));
                                 newest.put(group.id(), new Cut.Numbers(index.epoch(), numbers.newest()));
+                                origins.put(group.id(), numbers.origin());
                             })));
                 }
             }
         }
         // A group that fails is left out, like one that refuses.
         return CompletableFuture.allOf(groups.toArray(CompletableFuture[]::new))
-                .handle((_, _) -> new CutCalls.Answers(vouched, newest));
+                .handle((_, _) -> new CutCalls.Answers(vouched, newest, origins));
     }
 
     @Override

@@ -1,12 +1,15 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Codec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -17,21 +20,25 @@ import java.util.stream.IntStream;
  *
  * @param highest for each index, the numbers of the last cut that covered it, or the start of the next epoch if this
  *     one has been ended
+ * @param marks for each index, and each of its groups in turn, the last entry that those numbers hold
  */
-record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
+record Ledger(
+        long lastId,
+        Map<UUID, Cut.Numbers> highest,
+        @Added(tag = 0, skippable = true) Map<UUID, List<Lineage.Mark>> marks) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
 
     /** Enough for three thousand years. */
     private static final long IDS_BETWEEN_LOSSES = 1_000_000_000_000L;
 
     static Ledger read(byte[] posted) {
-        return posted.length == 0 ? new Ledger(0, Map.of()) : BYTES.decode(posted);
+        return posted.length == 0 ? new Ledger(0, Map.of(), Map.of()) : BYTES.decode(posted);
     }
 
     /** An accepted loss of metadata may have set this ledger back. The term shows it, and ids go on above any that were lost. */
     Ledger resumedIn(long term) {
         long losses = term / RaftReplica.TERMS_SKIPPED_BY_FORCE;
-        return new Ledger(Math.max(lastId, losses * IDS_BETWEEN_LOSSES), highest);
+        return new Ledger(Math.max(lastId, losses * IDS_BETWEEN_LOSSES), highest, marks);
     }
 
     byte[] toBytes() {
@@ -62,17 +69,49 @@ record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
         cut.indices()
                 .forEach((index, numbers) ->
                         merged.merge(index, numbers, (old, _) -> old.epoch() > numbers.epoch() ? old : numbers));
-        return new Ledger(cut.id(), merged);
+        Map<UUID, List<Lineage.Mark>> sameEpoch = new LinkedHashMap<>(marks);
+        sameEpoch
+                .keySet()
+                .removeIf(
+                        index -> merged.get(index).epoch() != highest.get(index).epoch());
+        return new Ledger(cut.id(), merged, sameEpoch);
     }
 
-    /** Whether a leader that was asked after this ledger's last cut, and has {@code newest}, lacks a write of that cut. */
-    boolean showsLoss(IndexInfo index, GroupInfo group, Cut.Numbers newest) {
+    /** Notes the entries behind the numbers that the last cut has for these indices. */
+    Ledger marking(List<IndexInfo> indices, Round round) {
+        Map<UUID, List<Lineage.Mark>> merged = new LinkedHashMap<>(marks);
+        indices.stream()
+                .filter(this::isInEpochOf)
+                .forEach(index -> merged.merge(
+                        index.uuid(),
+                        round.marks(index),
+                        (old, now) -> IntStream.range(0, now.size())
+                                .mapToObj(i -> old.get(i).orLater(now.get(i)))
+                                .toList()));
+        return new Ledger(lastId, highest, merged);
+    }
+
+    private boolean isInEpochOf(IndexInfo index) {
         Cut.Numbers published = highest.get(index.uuid());
-        return published != null
-                && published.epoch() == index.epoch()
-                && newest.epoch() == index.epoch()
-                && IntStream.range(0, group.shardCount())
-                        .anyMatch(i -> newest.seqNos()[i] < published.seqNos()[group.firstShard() + i]);
+        return published != null && published.epoch() == index.epoch();
+    }
+
+    /**
+     * Whether the leader of the index's group at that place lacked a write of this ledger's last cut, when it answered for a later
+     * instant. New writes can hide that from its numbers, but not from its lineage.
+     */
+    boolean showsLoss(IndexInfo index, int place, Round later) {
+        GroupInfo group = index.groups().get(place);
+        Cut.Numbers newest = later.newest(group).orElse(null);
+        if (newest == null || newest.epoch() != index.epoch() || !isInEpochOf(index)) {
+            return false;
+        }
+        long[] published = highest.get(index.uuid()).seqNos();
+        Lineage.Mark mark =
+                marks.containsKey(index.uuid()) ? marks.get(index.uuid()).get(place) : Lineage.Mark.NONE;
+        return later.origin(group).filter(origin -> origin.newest().lacks(mark)).isPresent()
+                || IntStream.range(0, group.shardCount())
+                        .anyMatch(i -> newest.seqNos()[i] < published[group.firstShard() + i]);
     }
 
     /** Gives up the index's epoch, since new writes would take the numbers of the lost ones. */
@@ -93,6 +132,8 @@ record Ledger(long lastId, Map<UUID, Cut.Numbers> highest) {
         kept.keySet()
                 .retainAll(
                         state.indices().values().stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
-        return new Ledger(lastId, kept);
+        Map<UUID, List<Lineage.Mark>> keptMarks = new LinkedHashMap<>(marks);
+        keptMarks.keySet().retainAll(kept.keySet());
+        return new Ledger(lastId, kept, keptMarks);
     }
 }

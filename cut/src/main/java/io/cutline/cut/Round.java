@@ -1,9 +1,13 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.Lineage;
+import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /** One attempt at a cut: an instant, and what the groups' leaders have said of it so far. */
@@ -11,6 +15,8 @@ final class Round {
     private final long instant;
 
     private final Map<UUID, Cut.Numbers> byGroup = new HashMap<>();
+    private final Map<UUID, Cut.Numbers> newest = new HashMap<>();
+    private final Map<UUID, Timeline.Origin> origins = new HashMap<>();
 
     Round(long instant) {
         this.instant = instant;
@@ -23,6 +29,25 @@ final class Round {
 
     void add(CutCalls.Answers answers) {
         byGroup.putAll(answers.groups());
+        newest.putAll(answers.newest());
+        origins.putAll(answers.origins());
+    }
+
+    /** What the group's leader had when it answered, if it has. */
+    Optional<Cut.Numbers> newest(GroupInfo group) {
+        return Optional.ofNullable(newest.get(group.id()));
+    }
+
+    /** Empty if the group has not answered, or runs an older build. */
+    Optional<Timeline.Origin> origin(GroupInfo group) {
+        return Optional.ofNullable(origins.get(group.id()));
+    }
+
+    /** For each of the index's groups in turn, the last entry that its numbers hold. */
+    List<Lineage.Mark> marks(IndexInfo index) {
+        return index.groups().stream()
+                .map(group -> origin(group).map(Timeline.Origin::vouched).orElse(Lineage.Mark.NONE))
+                .toList();
     }
 
     boolean isComplete(IndexInfo index) {

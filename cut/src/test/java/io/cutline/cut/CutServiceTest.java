@@ -4,9 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.shard.Shard;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,11 +151,7 @@ class CutServiceTest {
         world.keepWriting();
         world.sim.run(Duration.ofSeconds(10));
         int lost = group.log().committed().size();
-        group.log().members().forEach(world::start);
-        world.metadata.elect("n0", "n1");
-        group.log().committed().clear();
-        world.groups.forEach(each -> each.log()
-                .elect(each.log().members().get(0), each.log().members().get(1)));
+        loseBAndWrite(0);
         world.sim.run(Duration.ofSeconds(2));
         assertOnlyBIsRefused();
 
@@ -161,6 +164,49 @@ class CutServiceTest {
         world.state = world.state.withIndex(world.state.requireIndex("b").inNextEpoch());
         assertThat(acquire(world.wanted(false, "a", "b"), Duration.ofSeconds(1)).ageMillis())
                 .isLessThan(400);
+    }
+
+    /** Restarts index b's hosts without its writes, and has it take {@code count} new ones at once. */
+    private void loseBAndWrite(int count) {
+        CutWorld.Group group = world.groups.getLast();
+        group.log().members().forEach(world::start);
+        group.log().committed().clear();
+        world.metadata.elect("n0", "n1");
+        world.groups.forEach(each -> each.log()
+                .elect(each.log().members().get(0), each.log().members().get(1)));
+        world.sim.run(Duration.ofMillis(100));
+        IntStream.range(0, count).forEach(_ -> world.write(group));
+    }
+
+    @Test
+    void aLossIsNoticedAlthoughNewWritesHaveTakenItsNumbersBeforeAnybodyAsks() {
+        world.write(world.groups.getLast());
+        world.sim.run(Duration.ofSeconds(1));
+        loseBAndWrite(3);
+        world.sim.run(Duration.ofSeconds(3));
+        assertOnlyBIsRefused();
+    }
+
+    @Test
+    void aLoneReplicaThatHasStartedServesNoCutUntilItIsKnownToHaveLostNothing() {
+        IndexInfo b = world.state.requireIndex("b");
+        world.state =
+                world.state.withIndex(b.withGroups(List.of(b.groups().getFirst().settledOn(List.of("n4")))));
+        Shard shard = (Shard)
+                Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, _) -> null);
+        world.shards.put("n4", (_, _, _) -> Optional.of(shard));
+        BooleanSupplier serves =
+                () -> world.cuts("n4").shards().shard(b.uuid(), 0, 0).isPresent();
+        world.write(world.groups.getLast());
+        world.sim.run(Duration.ofSeconds(1));
+
+        world.start("n4");
+        world.groups.getLast().log().elect("n4", "n3");
+        assertThat(serves.getAsBoolean()).isFalse();
+        assertThat(world.sim.runUntil(serves, Duration.ofSeconds(2))).isTrue();
+
+        loseBAndWrite(3);
+        assertThat(world.sim.runUntil(serves, Duration.ofSeconds(10))).isFalse();
     }
 
     @Test

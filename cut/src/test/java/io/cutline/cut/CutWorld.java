@@ -1,11 +1,13 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.data.Lineage;
 import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.data.Timeline;
 import io.cutline.cluster.data.Timelines;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.raft.LeaderLog;
+import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
@@ -30,6 +32,8 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -55,6 +59,8 @@ final class CutWorld {
     static final class Write {
         final long sentNanos;
         long revealedNanos = Long.MAX_VALUE;
+        /** The latest that it was sent in, which alone can commit it. */
+        long term;
 
         Write(long sentNanos) {
             this.sentNanos = sentNanos;
@@ -140,13 +146,14 @@ final class CutWorld {
                 .toList()) {
             Timeline timeline = new Timeline(node);
             List<Timeline.Note> notes = new ArrayList<>();
-            timeline.committed(new long[] {-1});
-            local.put(
-                    group.id(),
-                    new Replica(
-                            group.log().open(node, count -> notes.add(timeline.committed(new long[] {count - 1}))),
-                            timeline,
-                            notes));
+            AtomicReference<Lineage> lineage = new AtomicReference<>(Lineage.unknownThrough(Machine.Position.NONE));
+            timeline.committed(new long[] {-1}, lineage.get());
+            Consumer<Integer> apply = count -> {
+                Write write = group.log().committed().get(count - 1);
+                lineage.set(lineage.get().then(new Machine.Position(write.term, count - 1), write.sentNanos));
+                notes.add(timeline.committed(new long[] {count - 1}, lineage.get()));
+            };
+            local.put(group.id(), new Replica(group.log().open(node, apply), timeline, notes));
         }
         replicas.put(name, local);
         ModelLog<byte[]>.Replica metadataReplica = metadata.open(node, _ -> {});
@@ -268,6 +275,7 @@ final class CutWorld {
         Write write = new Write(sim.nowNanos());
         for (String member : group.log().members()) {
             Replica replica = replicas.get(member).get(group.id());
+            write.term = Math.max(write.term, replica.raft().leadingTerm().orElse(0));
             replica.raft()
                     .leadingTerm()
                     .ifPresent(term -> node(member)

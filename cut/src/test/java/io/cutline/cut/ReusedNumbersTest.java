@@ -28,7 +28,7 @@ class ReusedNumbersTest {
     }
 
     private static CutCalls.Answers answer(GroupInfo group, int epoch, long seqNo) {
-        return new CutCalls.Answers(numbers(group.id(), epoch, seqNo), numbers(group.id(), epoch, seqNo));
+        return new CutCalls.Answers(numbers(group.id(), epoch, seqNo), numbers(group.id(), epoch, seqNo), Map.of());
     }
 
     @Test
@@ -53,7 +53,7 @@ class ReusedNumbersTest {
 
     @Test
     void numbersAreRaisedOnlyWithinTheirEpochAndTheLatestEpochIsRemembered() {
-        Ledger ledger = new Ledger(1, numbers(INDEX.uuid(), 0, 7, 9));
+        Ledger ledger = new Ledger(1, numbers(INDEX.uuid(), 0, 7, 9), Map.of());
         Cut afterTheLoss = ledger.next(numbers(INDEX.uuid(), 1, 3, 4));
         assertThat(afterTheLoss.seqNos(INDEX.inNextEpoch())).containsExactly(3, 4);
 

@@ -88,7 +88,7 @@ public final class Node implements AutoCloseable {
                 cluster.health(),
                 queryThread,
                 cluster.catalog(),
-                cluster.data(),
+                cuts.shards(),
                 cluster.shardStore(),
                 config.data().resolve("spill"));
         engine = new QueryEngine(host, EngineSettings.fromSystem(), cluster.memory(), meters);

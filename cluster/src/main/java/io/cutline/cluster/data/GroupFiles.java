@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Added;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.util.IOUtils;
@@ -26,7 +28,11 @@ final class GroupFiles implements AutoCloseable {
     private static final String CHECKPOINT = "checkpoint";
 
     /** The group's state after one entry. The numbers show up a shard whose files have gone missing. */
-    record Checkpoint(Machine.Position position, Mapping mapping, long[] seqNos) {}
+    record Checkpoint(
+            Machine.Position position,
+            Mapping mapping,
+            long[] seqNos,
+            @Added(tag = 0, skippable = true) Optional<Lineage> lineage) {}
 
     interface Opener {
         Shard open(Path folder, int shard) throws IOException;
@@ -56,7 +62,7 @@ final class GroupFiles implements AutoCloseable {
         Files.createDirectories(folder);
         long[] none = LongStream.generate(() -> -1).limit(group.shardCount()).toArray();
         checkpoint = CheckedFile.read(folder.resolve(CHECKPOINT), Checkpoint.class)
-                .orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none));
+                .orElseGet(() -> new Checkpoint(Machine.Position.NONE, Mapping.EMPTY, none, Optional.empty()));
         for (int i = 0; i < group.shardCount(); i++) {
             Path shardFolder = Files.createDirectories(folder.resolve(nameOf(i)));
             shards.add(opener.open(shardFolder, firstShard + i));

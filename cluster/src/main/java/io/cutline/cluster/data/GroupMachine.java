@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
@@ -45,6 +46,7 @@ final class GroupMachine implements Machine, AutoCloseable {
     private volatile GroupFiles files;
     private volatile Mapping mapping;
     private Position applied;
+    private Lineage lineage;
 
     GroupMachine(Path folder, GroupInfo group, GroupFiles.Opener opener, Timeline timeline, GroupMemory memory)
             throws IOException {
@@ -71,7 +73,8 @@ final class GroupMachine implements Machine, AutoCloseable {
         applied = files.checkpoint().position();
         mapping = files.checkpoint().mapping();
         recent.restartAt(applied.index());
-        timeline.committed(files.seqNos());
+        lineage = files.checkpoint().lineage().orElse(Lineage.unknownThrough(applied));
+        timeline.committed(files.seqNos(), lineage);
     }
 
     /** The turn lasts through any flush that the entry must wait for, since its documents are held until then. */
@@ -89,7 +92,8 @@ final class GroupMachine implements Machine, AutoCloseable {
         entry.mapping().filter(sent -> sent.isNewerThan(mapping)).ifPresent(newer -> mapping = newer);
         Map<Integer, Iterator<WriteResult>> byShard = applyToShards(position, entry);
         applied = position;
-        Timeline.Note note = timeline.committed(files.seqNos());
+        lineage = lineage.then(position, entry.timeMillis());
+        Timeline.Note note = timeline.committed(files.seqNos(), lineage);
         List<Outcome> outcomes = new ArrayList<>();
         for (WriteEntry.Part part : entry.parts()) {
             List<WriteResult> results = new ArrayList<>();
@@ -153,7 +157,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         GroupFiles.Checkpoint reached;
         synchronized (this) {
             target = files;
-            reached = new GroupFiles.Checkpoint(applied, mapping, files.seqNos());
+            reached = new GroupFiles.Checkpoint(applied, mapping, files.seqNos(), Optional.of(lineage));
         }
         if (!reached.position().equals(target.checkpoint().position())) {
             target.save(reached, betweenShards);

@@ -35,11 +35,13 @@ public final class Timeline {
     /** The group's numbers after one log entry. */
     public static final class Note {
         private final long[] seqNos;
+        private final Lineage lineage;
         private final long committedNanos;
         private long revealedNanos = NEVER;
         private Note previous;
 
-        private Note(long[] seqNos, long committedNanos, Note previous) {
+        private Note(long[] seqNos, Lineage lineage, long committedNanos, Note previous) {
+            this.lineage = lineage;
             this.seqNos = seqNos;
             this.committedNanos = committedNanos;
             this.previous = previous;
@@ -51,7 +53,15 @@ public final class Timeline {
      *
      * @param newest its numbers when it was asked. Unless writes were lost, no leader had vouched for higher ones by then
      */
-    public record Vouched(long[] seqNos, long[] newest) {}
+    public record Vouched(long[] seqNos, long[] newest, Origin origin) {}
+
+    /**
+     * The entries behind a leader's numbers.
+     *
+     * @param vouched the last that it vouches for
+     * @param newest all that it had when it was asked
+     */
+    public record Origin(Lineage.Mark vouched, Lineage newest) {}
 
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
@@ -65,9 +75,9 @@ public final class Timeline {
     }
 
     /** Notes each shard's newest number, before anything may reveal it. */
-    public synchronized Note committed(long[] seqNos) {
+    public synchronized Note committed(long[] seqNos, Lineage lineage) {
         long now = scheduler.nanoTime();
-        notes.addLast(new Note(seqNos, now, notes.peekLast()));
+        notes.addLast(new Note(seqNos, lineage, now, notes.peekLast()));
         // Of the old notes the last stays, as it says what was committed until the next.
         while (now - notes.getFirst().committedNanos > KEEP_NANOS) {
             Note oldest = notes.removeFirst();
@@ -152,7 +162,8 @@ public final class Timeline {
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
                 setHold(Math.clamp(2 * (late - early), holdNanos * 3 / 4, holdNanos));
-                return Optional.of(new Vouched(note.seqNos, newest().seqNos));
+                return Optional.of(
+                        new Vouched(note.seqNos, newest().seqNos, new Origin(note.lineage.last(), newest().lineage)));
             }
             if (note.revealedNanos <= late) {
                 // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.

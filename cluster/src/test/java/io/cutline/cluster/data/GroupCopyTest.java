@@ -122,6 +122,26 @@ class GroupCopyTest {
     }
 
     @Test
+    void aReplicaKnowsAfterARestartWhichEntriesItHasAndWhichItNeverHad() throws IOException {
+        apply(1000, Mapping.EMPTY, put("{}"));
+        apply(2000, Mapping.EMPTY, put("{}"));
+        checkpointAndRestart();
+        apply(3000, Mapping.EMPTY, put("{}"));
+        checkpointAndRestart();
+        Lineage lineage = machine.files().checkpoint().lineage().orElseThrow();
+        assertThat(lineage.lacks(new Lineage.Mark(1, 1000, 1))).isFalse();
+        assertThat(lineage.lacks(new Lineage.Mark(1, 1000, 3)))
+                .as("a later entry of its term")
+                .isTrue();
+        assertThat(lineage.lacks(new Lineage.Mark(1, 900, 1)))
+                .as("the same term, led before an old disk came back")
+                .isTrue();
+        assertThat(lineage.lacks(new Lineage.Mark(2, 1000, 1)))
+                .as("another term")
+                .isTrue();
+    }
+
+    @Test
     void aWriteTurnedAwayByAHandOverThatFailsIsTakenWhenItComesAgain() throws IOException {
         GroupLeader leader = new GroupLeader(
                 new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());

@@ -1,0 +1,24 @@
+# New writes hid a loss, and cached queries went on counting the lost rows
+
+**How it showed.** An index without replicas got an old disk back while clients were retrying their writes. SQL should have failed with "has lost
+writes". It answered, and views gave other rows than a fresh run at the same cut (`repro/unnoticed_loss_gives_wrong_answers.py`).
+
+**Cause.** The assembler compared a leader's newest sequence numbers with the last cut's. New writes took the lost numbers before it first
+asked. Raft's term and index would not have told either: a lone replica that starts twice from one disk leads in the same term twice.
+
+**Fix.** A group's machine keeps a `Lineage`: for each of its last eight terms with entries, the time in that term's first entry and the index of its last. It
+follows from the log, so all replicas agree, and it is saved in the checkpoint. Leaders send it with each answer. The ledger keeps the last
+entry behind each group's published numbers, and a leader that lacks that entry ends the epoch. The check is made again just before a round is published.
+
+Between the restart and that verdict, the replica could still have served the last cut with new rows under old numbers. So a group's only replica
+now serves no query until a cut from after its process began covers its index (`CheckedShards`). After a loss none does.
+
+**Tests.** `CutServiceTest.aLossIsNoticedAlthough…` and `aLoneReplicaThatHasStarted…` each failed with its part of the fix taken out. `GroupCopyTest`
+checks the lineage across restarts. The cut simulation now carries lineages, so a false verdict would show there as a stuck index.
+
+**Cost.** Up to nine marks of three numbers for each group in each answer, and one in the ledger. They are added fields that an older build skips. After a
+restart, a lone replica serves queries only from the first cut on, and not at all while another group of its index has no leader.
+
+**What is left.** A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
+before the assembler hears the group. The term in which a folder of an older build was last written is not covered. A group with several members that loses more
+disks than is promised for gets the verdict, but can serve the last cut in the moment before it.
