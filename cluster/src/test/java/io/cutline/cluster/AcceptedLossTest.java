@@ -1,7 +1,6 @@
 package io.cutline.cluster;
 
 import static io.cutline.cluster.TestCluster.PATIENCE;
-import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,16 +95,44 @@ class AcceptedLossTest {
             assertThat(wouldAwaitASecondReplica(cluster.state())).isTrue();
 
             cluster.crash(1, 2);
-            eventually().ignoreExceptions().until(() -> {
-                cluster.admin().acceptMetadataLoss().join();
-                return true;
-            });
+            cluster.admin().acceptMetadataLoss().join();
             cluster.admin().acceptDataLoss("a").join();
             cluster.write("a", 10);
 
             cluster.start(1, 2).awaitGreen();
             assertThat(wouldAwaitASecondReplica(cluster.state())).isTrue();
             cluster.assertNothingLost("a");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFieldThatTheMetadataForgotComesBackOnlyWithItsType() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.awaitGreen();
+            // Without n1 a change needs n2, which then has the index whatever it misses later.
+            cluster.stop(1);
+            cluster.admin().drain(name(0), false).join();
+            cluster.start(1).awaitGreen();
+            cluster.stop(2);
+            cluster.admin()
+                    .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
+                    .join();
+            cluster.crash(0, 1);
+            cluster.start(2);
+            cluster.admin().acceptMetadataLoss().join();
+            cluster.start(0, 1).awaitGreen();
+            assertThat(cluster.state().requireIndex("a").mapping()).isEqualTo(TestCluster.MAPPING);
+
+            assertThatThrownBy(
+                            cluster.admin().putMapping("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
+                                    ::join)
+                    .hasMessageContaining("[price] cannot be changed");
+            cluster.admin()
+                    .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
+                    .join();
         }
     }
 

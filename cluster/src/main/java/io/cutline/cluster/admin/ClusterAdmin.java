@@ -21,6 +21,7 @@ import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -134,9 +135,37 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     @Override
     public CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
         return run(() -> {
-            change(new Command.PutMapping(index, fields));
+            Command command = new Command.PutMapping(index, fields);
+            if (metadata.syncPatiently().get().metadata().rescue().number() > 0) {
+                awaitOpen(index);
+                settleTypes(command.applyTo(metadata.state()).requireIndex(index), fields);
+            }
+            change(command);
             documents.pushMapping(awaitOpen(index)).get();
         });
+    }
+
+    /**
+     * Shards keep the fields that a loss of metadata has made it forget, and their values can be read as no other type. So the
+     * groups take new fields first. They are asked again afterwards, as a node that is cut off may still send a forgotten one.
+     */
+    private void settleTypes(IndexInfo wanted, List<Mapping.Field> fields)
+            throws InterruptedException, ExecutionException {
+        refuseClashes(wanted, fields);
+        documents.pushMapping(wanted).get();
+        refuseClashes(wanted, fields);
+    }
+
+    private void refuseClashes(IndexInfo index, List<Mapping.Field> fields)
+            throws InterruptedException, ExecutionException {
+        for (Mapping held : new HashSet<>(documents.groupMappings(index).get())) {
+            try {
+                held.with(fields);
+            } catch (CutlineException clash) {
+                throw clash.code()
+                        .error(clash.getMessage(), ": the shards still have it from before the loss of metadata");
+            }
+        }
     }
 
     @Override

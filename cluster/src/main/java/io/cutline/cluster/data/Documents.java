@@ -10,6 +10,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Lookup;
@@ -200,6 +201,14 @@ public final class Documents {
     /** Puts the index's mapping in each group's log, so that every later write is parsed by it, whichever node sends it. */
     public CompletableFuture<Void> pushMapping(IndexInfo index) {
         return forEachGroup(index, group -> apply(index, group, List.of())).thenAccept(_ -> {});
+    }
+
+    /** The mapping in each group's log. */
+    public CompletableFuture<List<Mapping>> groupMappings(IndexInfo index) {
+        return forEachGroup(
+                index,
+                group -> LeaderCall.start(context, index, group, new Operation.GetMapping())
+                        .thenApply(result -> ((Result.Mapped) result).mapping()));
     }
 
     /** The document as of some moment during the call. */

@@ -52,6 +52,9 @@ final class GroupCalls {
 
         @Tag(2)
         record Count() implements Operation {}
+
+        @Tag(3)
+        record GetMapping() implements Operation {}
     }
 
     sealed interface Reply {
@@ -80,5 +83,8 @@ final class GroupCalls {
 
         @Tag(2)
         record Counted(long documents) implements Result {}
+
+        @Tag(3)
+        record Mapped(Mapping mapping) implements Result {}
     }
 }

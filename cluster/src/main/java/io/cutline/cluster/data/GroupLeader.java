@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
@@ -40,6 +41,8 @@ final class GroupLeader {
 
     /** Requests of {@code submittedTerm} that were taken and are not answered yet. One whose fate is unknown stays. */
     private final Map<UUID, CompletableFuture<Reply>> submitted = new ConcurrentHashMap<>();
+
+    private final AtomicReference<Mapping> proposedMapping = new AtomicReference<>(Mapping.EMPTY);
 
     private long submittedTerm;
 
@@ -86,6 +89,7 @@ final class GroupLeader {
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply);
             case Operation.Get(int shard, String id) -> reveal(request.term(), new Result.Found(get(shard, id)));
+            case Operation.GetMapping _ -> reveal(request.term(), new Result.Mapped(machine.mapping()));
             case Operation.Count _ ->
                 reveal(
                         request.term(),
@@ -160,15 +164,23 @@ final class GroupLeader {
     }
 
     private CompletableFuture<List<Reply>> append(long term, List<Operation.Apply> applies) {
-        Optional<Mapping> mapping = applies.stream()
-                .map(Operation.Apply::mapping)
-                .reduce((newest, sent) -> sent.isNewerThan(newest) ? sent : newest)
-                .filter(sent -> sent.isNewerThan(machine.mapping()));
+        Optional<Mapping> mapping =
+                Optional.of(mappingFor(applies)).filter(next -> next.isNewerThan(machine.mapping()));
         List<WriteEntry.Part> parts = applies.stream()
                 .map(apply -> new WriteEntry.Part(apply.id(), apply.shards()))
                 .toList();
         byte[] entry = Codec.of(WriteEntry.class).encode(new WriteEntry(wallClock.millis(), mapping, parts));
         return raft.submit(term, entry).thenCompose(applied -> acknowledge((List<?>) applied));
+    }
+
+    /**
+     * Extends the log's mapping, and that of the entries under way, by the senders' new fields. Rows hold their values by position
+     * and type, so a sender's mapping never replaces it: after a loss of metadata it may have other fields in those places.
+     */
+    private Mapping mappingFor(List<Operation.Apply> applies) {
+        return proposedMapping.updateAndGet(proposed -> applies.stream()
+                .map(Operation.Apply::mapping)
+                .reduce(machine.mapping().including(proposed), Mapping::including));
     }
 
     /** The parts of an entry share a note, and so a hold. */

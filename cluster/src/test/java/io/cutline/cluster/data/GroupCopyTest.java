@@ -156,6 +156,24 @@ class GroupCopyTest {
         assertThat(machine.files().seqNos()).containsExactly(0);
     }
 
+    @Test
+    void aSendersMappingAddsFieldsToTheLogsAndMovesOrRetypesNone() throws IOException {
+        GroupLeader leader = new GroupLeader(
+                new RefusingOnce(), machine, timeline, new WriteAdmission(folder), scheduler, InstantSource.system());
+        Mapping.Field number = NUMBERED.fields().getFirst();
+        Mapping.Field a = new Mapping.Field("a", FieldType.LONG);
+        Mapping.Field b = new Mapping.Field("b", FieldType.LONG);
+        List<List<Mapping.Field>> sent = List.of(
+                List.of(), List.of(number), List.of(a), List.of(b, a, new Mapping.Field("n", FieldType.DOUBLE)));
+        for (List<Mapping.Field> fields : sent) {
+            var apply = new GroupCalls.Operation.Apply(UUID.randomUUID(), new Mapping(fields), onShard(put("{}")));
+            leader.answer(new GroupCalls.Request(GROUP.id(), 1, -1, apply))
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+        assertThat(machine.mapping().fields()).containsExactly(number, a, b);
+    }
+
     private final class RefusingOnce implements LeaderLog {
         private boolean refused;
 

@@ -3,13 +3,17 @@ package io.cutline.core.data;
 import io.cutline.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The fields of an index, in the order declared. Nested fields have dotted names.
  *
- * <p>Fields are only ever appended, so a field's position is stable, and of two mappings of one index the longer is the newer.
+ * <p>Fields are only ever appended, so a field's position is stable, and of two mappings in one log the longer is the newer. That
+ * does not hold between the metadata's and a group's, since an accepted loss can make the metadata forget fields.
  */
 public record Mapping(List<Field> fields) {
     public static final Mapping EMPTY = new Mapping(List.of());
@@ -53,12 +57,29 @@ public record Mapping(List<Field> fields) {
         return new Mapping(merged);
     }
 
+    /** This mapping with those fields of the other that it lacks, and that clash with none of its own. */
+    public Mapping including(Mapping other) {
+        if (!other.isNewerThan(this) && fields.subList(0, other.fields.size()).equals(other.fields)) {
+            return this;
+        }
+        Set<Field> own = new HashSet<>(fields);
+        Stream<Field> fitting = other.fields.stream()
+                .filter(added -> !own.contains(added))
+                .filter(added -> fields.stream()
+                        .noneMatch(known -> known.name().equals(added.name()) || areNested(known, added)));
+        return new Mapping(Stream.concat(fields.stream(), fitting).toList());
+    }
+
+    private static boolean areNested(Field one, Field other) {
+        return one.name().startsWith(other.name() + ".") || other.name().startsWith(one.name() + ".");
+    }
+
     private static void refuseClash(Field known, Field added) {
         if (known.name().equals(added.name())) {
             throw ErrorCode.BAD_REQUEST.error(
                     "field [", known.name(), "] cannot be changed from ", known.type(), " to ", added.type());
         }
-        if (known.name().startsWith(added.name() + ".") || added.name().startsWith(known.name() + ".")) {
+        if (areNested(known, added)) {
             throw ErrorCode.BAD_REQUEST.error(
                     "fields [", known.name(), "] and [", added.name(), "] use one name for a value and an object");
         }

@@ -67,12 +67,12 @@ record Compiled(
                 found.stream().anyMatch(NodeTables.SCHEMA::contains));
     }
 
-    /** Its indices as they are now, or empty if one has since been dropped, recreated or given new fields. */
+    /** Its indices as they are now, or empty if one has since been dropped, recreated or given other fields. */
     Optional<List<IndexInfo>> indicesIn(ClusterState state) {
         List<IndexInfo> current = new ArrayList<>(indices.size());
         for (IndexInfo then : indices) {
             IndexInfo now = state.indices().get(then.name());
-            if (now == null || !now.uuid().equals(then.uuid()) || now.mapping().isNewerThan(then.mapping())) {
+            if (now == null || !now.uuid().equals(then.uuid()) || !now.mapping().equals(then.mapping())) {
                 return Optional.empty();
             }
             current.add(now);
