@@ -162,7 +162,7 @@ Still open from this reading:
   cluster's restart. No protocol can tell them apart, so what it acknowledges then is lost. (One with an empty disk used to found a
   second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) [A sole seed now admits nobody](bug-04-sole-seed.md), so this is left only to clusters that grew earlier.
   Finding 15 was run with the others down. With the others running but cut off from the seed, it was not.
-- Two accepted losses of metadata, of which the second is on a copy that missed the first, skip to the same terms and cut ids.
+- Two accepted losses of metadata, of which the second is on a copy that missed the first, skipped to the same terms and cut ids. [That is fixed](bug-15a-two-losses-of-metadata.md).
 
 ## Attacks that failed
 

@@ -1,20 +1,26 @@
 package io.cutline.cluster;
 
 import static io.cutline.cluster.TestCluster.PATIENCE;
+import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.name;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.meta.Era;
+import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -121,8 +127,7 @@ class AcceptedLossTest {
                     .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
                     .join();
             cluster.crash(0, 1);
-            cluster.start(2);
-            cluster.admin().acceptMetadataLoss().join();
+            acceptMetadataLoss(cluster.start(2), 2, 2);
             cluster.start(0, 1).awaitGreen();
             assertThat(cluster.state().requireIndex("a").mapping()).isEqualTo(TestCluster.MAPPING);
 
@@ -134,6 +139,59 @@ class AcceptedLossTest {
                     .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
                     .join();
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aNodeThatSawMoreThanTheSurvivorCanAcceptTheMetadatasLoss() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.stop(2);
+            for (int change = 0; change < 20; change++) {
+                cluster.admin()
+                        .putUser("u" + change, Optional.of(""), Optional.of(Rights.NONE))
+                        .join();
+            }
+            cluster.crash(0, 1);
+
+            acceptMetadataLoss(cluster.start(2), 3, 2);
+            assertThat(cluster.node(3).catalog().leased().join().users()).isEmpty();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aSecondLossOfMetadataUsesNoNumberOfAFirstThatItsSurvivorMissed() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.crash(0, 1, 2);
+            acceptMetadataLoss(cluster.start(0), 0, 0);
+            long term = cluster.node(0).metadataBlob().leadingTerm().orElseThrow();
+            long version = cluster.state().version();
+            Instant first = Instant.now();
+            cluster.crash(0);
+            // Only the clock tells the two apart, and it counts seconds.
+            eventually().until(() -> Instant.now().isAfter(first.plusSeconds(1)));
+
+            acceptMetadataLoss(cluster.start(1), 1, 1);
+            assertThat(cluster.state().version()).isGreaterThan(version);
+            assertThat(Era.of(cluster.node(1).metadataBlob().leadingTerm().orElseThrow())
+                            .start())
+                    .as("what cut ids start from")
+                    .isGreaterThan(term);
+        }
+    }
+
+    private static void acceptMetadataLoss(TestCluster cluster, int asked, int survivor) {
+        ClusterNode node = cluster.node(asked);
+        eventually()
+                .until(() -> node.clusterId().isPresent()
+                        && new ReplicaCalls(node.transport())
+                                        .ask(List.of(name(survivor)))
+                                        .join()
+                                        .size()
+                                == 1);
+        node.admin().acceptMetadataLoss().join();
     }
 
     /** If the group had one member again, as when {@code number_of_replicas} is lowered to 0 and raised. */

@@ -1,7 +1,7 @@
 package io.cutline.cut;
 
 import io.cutline.cluster.data.Lineage;
-import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -28,17 +28,13 @@ record Ledger(
         @Added(tag = 0, skippable = true) Map<UUID, List<Lineage.Mark>> marks) {
     private static final Codec<Ledger> BYTES = Codec.of(Ledger.class);
 
-    /** Enough for three thousand years. */
-    private static final long IDS_BETWEEN_LOSSES = 1_000_000_000_000L;
-
     static Ledger read(byte[] posted) {
         return posted.length == 0 ? new Ledger(0, Map.of(), Map.of()) : BYTES.decode(posted);
     }
 
     /** An accepted loss of metadata may have set this ledger back. The term shows it, and ids go on above any that were lost. */
     Ledger resumedIn(long term) {
-        long losses = term / RaftReplica.TERMS_SKIPPED_BY_FORCE;
-        return new Ledger(Math.max(lastId, losses * IDS_BETWEEN_LOSSES), highest, marks);
+        return new Ledger(Math.max(lastId, Era.of(term).start()), highest, marks);
     }
 
     byte[] toBytes() {

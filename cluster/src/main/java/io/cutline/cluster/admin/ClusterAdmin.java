@@ -21,6 +21,7 @@ import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -52,9 +53,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private static final Duration FOUNDERS_LIMIT = Duration.ofSeconds(30);
     private static final Duration LOOK_EVERY = Duration.ofMillis(10);
     private static final Duration SURVEY_EVERY = Duration.ofMillis(100);
-
-    /** Puts the metadata's version past any that a node out of reach may have seen. */
-    private static final long SKIPPED_VERSIONS = 1_000_000;
 
     private interface Task<T> {
         T run() throws InterruptedException, ExecutionException;
@@ -255,7 +253,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                 < group.members().size()) {
             throw ErrorCode.UNAVAILABLE.error("not all of ", group.members(), " have the new epoch yet: try again");
         }
-        replicas.force(group.id(), group.members()).get();
+        replicas.force(group.id(), group.members(), 0).get();
     }
 
     @Override
@@ -299,12 +297,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                         "none of ", group.hosts(), " answers with an intact replica of the metadata");
             }
             LOG.warn("An operator accepts a loss of metadata. It goes on with {} of {}", survivors, group.hosts());
-            replicas.force(group.id(), survivors).get();
-            long lastVersion = survey.reports().values().stream()
-                    .mapToLong(ReplicaCalls.NodeReport::stateVersion)
-                    .max()
-                    .orElse(0);
-            change(new Command.SetVoters(group.rescuedOn(survivors), lastVersion + SKIPPED_VERSIONS));
+            replicas.force(
+                            group.id(),
+                            survivors,
+                            survey.lastEra(group).next(Instant.now()).start())
+                    .get();
+            // Their leader records the loss before it answers anybody, so that needs neither this call nor this node.
+            metadata.spread(metadata.syncPatiently().get().version()).get();
         });
     }
 

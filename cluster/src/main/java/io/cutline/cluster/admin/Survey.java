@@ -1,5 +1,6 @@
 package io.cutline.cluster.admin;
 
+import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaReport;
@@ -56,6 +57,17 @@ record Survey(ClusterState state, boolean current, Map<String, ReplicaCalls.Node
                 .filter(node -> reports.containsKey(node) || (current && state.isUp(node)))
                 .filter(node -> report(group, node).filter(Survey::isDecided).isEmpty())
                 .toList();
+    }
+
+    /** The latest that any node has a version or a term of. */
+    Era lastEra(GroupInfo metadata) {
+        return Era.of(reports.keySet().stream()
+                .mapToLong(node -> Math.max(
+                        reports.get(node).stateVersion(),
+                        running(metadata, node)
+                                .map(running -> running.status().term())
+                                .orElse(0L)))
+                .reduce(0, Math::max));
     }
 
     private static boolean isDecided(ReplicaReport report) {

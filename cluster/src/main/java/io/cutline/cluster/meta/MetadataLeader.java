@@ -83,7 +83,12 @@ final class MetadataLeader {
 
     /** Until the first voters are recorded, the state would tell every node that there are none. */
     boolean isReady() {
-        return replica.state().version() > 0;
+        return replica.state().version() > 0 && !hasUnrecordedLoss(replica.state());
+    }
+
+    /** An operator has forced the voters, and the state still names the old ones, under a version that nodes may have passed. */
+    private boolean hasUnrecordedLoss(ClusterState state) {
+        return state.metadata().rescue().number() < Era.of(term).number();
     }
 
     CompletableFuture<MetadataCalls.Answer> poll(MetadataCalls.Poll poll) {
@@ -202,6 +207,11 @@ final class MetadataLeader {
     private Optional<Command> nextCommand(ClusterState state, long now) {
         if (state.version() == 0) {
             return Optional.of(new Command.SetVoters(replica.asFounded(), 0));
+        }
+        if (hasUnrecordedLoss(state)) {
+            Era era = Era.of(term);
+            List<String> survivors = replica.raft().status().members();
+            return Optional.of(new Command.SetVoters(state.metadata().rescuedOn(survivors, era.number()), era.start()));
         }
         List<NodeInfo> corrections = heartbeats.corrections(state, now);
         if (!corrections.isEmpty()) {

@@ -58,8 +58,11 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     /** On the leader: hands over to another member. */
     CompletableFuture<Void> transferLeadership(String node);
 
-    /** For an operator: goes on with only these members, although acknowledged writes may be lost. Call it on each. */
-    CompletableFuture<Void> forceMembers(List<String> survivors);
+    /**
+     * For an operator: goes on with only these members, although acknowledged writes may be lost, and in no term below
+     * {@code leastTerm}. Call it on each.
+     */
+    CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm);
 
     /** Stops taking part, and leaves the files. The machine is not called afterwards. */
     @Override

@@ -206,12 +206,12 @@ final class RatisReplica implements RaftReplica, LogView {
 
     /** The survivors are written as the configuration after the end of the log, and a recovery election among them follows. */
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors) {
+    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm) {
         return inbox.handle(() -> {
             if (!survivors.contains(wiring.transport().self())) {
                 throw ErrorCode.BAD_REQUEST.error("this node is not among the survivors ", survivors);
             }
-            if (!Set.copyOf(voters().all()).equals(Set.copyOf(survivors))) {
+            if (term() < leastTerm || !Set.copyOf(voters().all()).equals(Set.copyOf(survivors))) {
                 LogEntryProto configuration = LogEntryProto.newBuilder()
                         .setTerm(term())
                         .setIndex(last().index() + 1)
@@ -221,9 +221,10 @@ final class RatisReplica implements RaftReplica, LogView {
                                         .toList()))
                         .build();
                 restart(() -> {
+                    long forcedTerm = Math.max(term() + TERMS_SKIPPED_BY_FORCE, leastTerm);
                     // As a promise too, so that the skip outlasts a loss of Ratis's file.
-                    folder().writePromise(Math.max(promisedTerm(), term() + TERMS_SKIPPED_BY_FORCE));
-                    folder().writeTerm(term() + TERMS_SKIPPED_BY_FORCE);
+                    folder().writePromise(Math.max(promisedTerm(), forcedTerm));
+                    folder().writeTerm(forcedTerm);
                     folder().writeConfiguration(configuration);
                 });
                 recoveryElection.trustVoters();

@@ -296,11 +296,11 @@ final class ManagedReplica {
                 .thenApply(running -> new ReplicaReport(whole && !damaged, running, retire.isDone(), trouble));
     }
 
-    CompletableFuture<Void> force(List<String> survivors) {
+    CompletableFuture<Void> force(List<String> survivors, long leastTerm) {
         return open.orElseThrow(
                         () -> ErrorCode.UNAVAILABLE.error("the replica of group ", id, " is not open: ", trouble))
                 .raft()
-                .forceMembers(survivors);
+                .forceMembers(survivors, leastTerm);
     }
 
     void assign(ReplicaAssignment assignment) {

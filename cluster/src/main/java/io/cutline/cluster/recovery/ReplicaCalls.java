@@ -2,6 +2,7 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -18,7 +19,10 @@ public final class ReplicaCalls {
     /** {@code stateVersion} is that of the newest state that the node has seen. */
     public record NodeReport(long stateVersion, Map<UUID, ReplicaReport> replicas) {}
 
-    record Force(UUID group, List<String> survivors) {}
+    record Force(
+            UUID group,
+            List<String> survivors,
+            @Added(tag = 0) long leastTerm) {}
 
     static final Rpc<Rpc.Empty, NodeReport> NODE =
             Rpc.of("replicas.node", Rpc.Lane.CONTROL, Rpc.Empty.class, NodeReport.class);
@@ -43,10 +47,10 @@ public final class ReplicaCalls {
                 nodes.stream().filter(node -> !node.equals(transport.self())).toList(), REPLICA, group);
     }
 
-    /** Makes the survivors the group's only voters, although writes may be lost. */
-    public CompletableFuture<Void> force(UUID group, List<String> survivors) {
+    /** Makes the survivors the group's only voters from {@code leastTerm} on at the earliest, although writes may be lost. */
+    public CompletableFuture<Void> force(UUID group, List<String> survivors, long leastTerm) {
         return CompletableFuture.allOf(survivors.stream()
-                .map(node -> transport.call(node, FORCE, new Force(group, survivors), FORCE_TIMEOUT))
+                .map(node -> transport.call(node, FORCE, new Force(group, survivors, leastTerm), FORCE_TIMEOUT))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

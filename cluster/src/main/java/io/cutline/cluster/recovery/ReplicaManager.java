@@ -68,7 +68,9 @@ public final class ReplicaManager implements AutoCloseable {
         transport.serve(ReplicaCalls.REPLICA, (_, group) -> require(group).report());
         transport.serve(
                 ReplicaCalls.FORCE,
-                (_, force) -> require(force.group()).force(force.survivors()).thenApply(_ -> Rpc.Empty.INSTANCE));
+                (_, force) -> require(force.group())
+                        .force(force.survivors(), force.leastTerm())
+                        .thenApply(_ -> Rpc.Empty.INSTANCE));
         metadata.listen(_ -> reconciler.execute(this::reconcile));
         reconciler.repeat(RECONCILE_EVERY, this::reconcile);
         scrubber.schedule(LEAST_REST, () -> scrubAfter(new UUID(0, 0)));

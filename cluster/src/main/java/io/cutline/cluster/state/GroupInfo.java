@@ -31,7 +31,7 @@ public record GroupInfo(
      * The last time that an operator made the group go on without a majority. Any other replica from before then may hold writes that the
      * group has dropped.
      *
-     * @param number counts them from 1
+     * @param number rises with each, from 1 on
      * @param excused an accepted loss left the group one member, and it has had no second since
      */
     public record Rescue(
@@ -130,6 +130,10 @@ public record GroupInfo(
 
     /** Learners may hold writes that the survivors lack, so they are dropped with the other replicas. */
     public GroupInfo rescuedOn(List<String> survivors) {
+        return rescuedOn(survivors, rescue.number() + 1);
+    }
+
+    public GroupInfo rescuedOn(List<String> survivors, int number) {
         return new GroupInfo(
                 id,
                 firstShard,
@@ -139,7 +143,7 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(rescue.number() + 1, survivors, false));
+                new Rescue(number, survivors, false));
     }
 
     public GroupInfo movingTo(List<String> nodes) {

@@ -68,7 +68,7 @@ final class InstantLog implements RaftHost, RaftReplica {
     }
 
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors) {
+    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm) {
         return new CompletableFuture<>();
     }
 

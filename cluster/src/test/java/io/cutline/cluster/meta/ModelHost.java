@@ -80,7 +80,7 @@ final class ModelHost implements RaftHost, RaftReplica {
     }
 
     @Override
-    public CompletableFuture<Void> forceMembers(List<String> survivors) {
+    public CompletableFuture<Void> forceMembers(List<String> survivors, long leastTerm) {
         return new CompletableFuture<>();
     }
 

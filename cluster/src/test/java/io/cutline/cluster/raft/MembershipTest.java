@@ -131,7 +131,7 @@ class MembershipTest {
             group.write(5, 100);
             group.assertWhole();
             group.stop("a", "b");
-            group.node("c").replica.forceMembers(List.of("c")).join();
+            group.node("c").replica.forceMembers(List.of("c"), 0).join();
             group.assertWhole();
             assertThat(group.leader().term()).isGreaterThan(RaftReplica.TERMS_SKIPPED_BY_FORCE);
             group.stop("c");
@@ -150,8 +150,8 @@ class MembershipTest {
             group.write(5, 100);
             group.stop("a", "c");
             group.start("b", "c");
-            group.node("b").replica.forceMembers(List.of("b", "c")).join();
-            group.node("c").replica.forceMembers(List.of("b", "c")).join();
+            group.node("b").replica.forceMembers(List.of("b", "c"), 0).join();
+            group.node("c").replica.forceMembers(List.of("b", "c"), 0).join();
             group.assertWhole();
             assertThat(group.node("b").replica.status().members()).containsExactly("b", "c");
         }

@@ -1,0 +1,39 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.raft.RaftReplica;
+import java.time.Duration;
+import java.time.Instant;
+
+/**
+ * The metadata's terms from one accepted loss to the next. Its versions and cut ids start from the era's first term, so the one step
+ * that forces a replica also puts them all above those that were lost.
+ *
+ * @param number 0 before any loss
+ */
+public record Era(int number) {
+    private static final Instant CLOCK_ORIGIN = Instant.parse("2020-01-01T00:00:00Z");
+
+    /** Room for three years of cut ids. */
+    private static final int SKIPPED = 1000;
+
+    /** Whatever a clock says, it leaves numbers for later losses. */
+    private static final int LAST_BY_CLOCK = Integer.MAX_VALUE - 100_000 * SKIPPED;
+
+    /** The era of a term or a version. */
+    public static Era of(long count) {
+        return new Era(Math.toIntExact(count / RaftReplica.TERMS_SKIPPED_BY_FORCE));
+    }
+
+    public long start() {
+        return number * RaftReplica.TERMS_SKIPPED_BY_FORCE;
+    }
+
+    /**
+     * The era for a loss that is accepted now, if this is the last that any node in reach knows of. They may all have missed a
+     * later one, and only the clock can get past that.
+     */
+    public Era next(Instant now) {
+        return new Era(Math.max(
+                number + SKIPPED, Math.clamp(Duration.between(CLOCK_ORIGIN, now).toSeconds(), 0, LAST_BY_CLOCK)));
+    }
+}
