@@ -2,10 +2,13 @@ package io.cutline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.harness.local.LocalCluster;
+import io.cutline.sql.session.RecentQueries.Samples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {
@@ -14,9 +17,7 @@ class WarmUpTest {
     @Test
     void aLoneNodeReplaysItsOwnQueriesAndStartsWithoutThemIfTheyAreDamaged() throws IOException {
         try (LocalCluster cluster = LocalCluster.ofNodes(1).heap("512m").start()) {
-            cluster.rest(0).put("/pets", """
-                    {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
-                     "mappings": {"properties": {"name": {"type": "keyword"}}}}""").require();
+            createPets(cluster);
             cluster.rest(0).sql(QUERY, "Rex").require();
             cluster.stop(0);
             cluster.startNode(0);
@@ -30,5 +31,26 @@ class WarmUpTest {
             cluster.awaitGreen();
             cluster.rest(0).sql(QUERY, "Rex").require();
         }
+    }
+
+    @Test
+    void aNodeThatEndedWhileItWarmedUpTakesNoQueriesFromItsSeedsAtTheNextStart() throws IOException {
+        try (LocalCluster cluster = LocalCluster.ofNodes(3).heap("512m").start()) {
+            createPets(cluster);
+            cluster.rest(0).sql(QUERY, "Rex").require();
+            cluster.stop(2);
+            // What a node leaves if it ends during its replay.
+            CheckedFile.write(
+                    Path.of(cluster.node(2).data(), "queries"), Samples.class, new Samples(List.of(), -1, true));
+            cluster.startNode(2);
+            Path log = cluster.dir().resolve("n2.log");
+            assertThat(log).content().contains("not warming up").doesNotContain("warmed up on");
+        }
+    }
+
+    private static void createPets(LocalCluster cluster) {
+        cluster.rest(0).put("/pets", """
+                {"settings": {"number_of_shards": 1, "number_of_replicas": 0},
+                 "mappings": {"properties": {"name": {"type": "keyword"}}}}""").require();
     }
 }

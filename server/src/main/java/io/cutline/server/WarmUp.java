@@ -33,6 +33,12 @@ final class WarmUp implements AutoCloseable {
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
 
+    /**
+     * What the file holds during a replay. A query that was once answered may end the process when it is run again. The next
+     * start then finds this, and replays nothing, for the seeds would hand the same query back.
+     */
+    private static final Samples REPLAYING = new Samples(List.of(), -1, true);
+
     private final ThreadScheduler thread = new ThreadScheduler("recent-queries");
     private final SqlService sql;
     private final RecentQueries recent;
@@ -47,8 +53,19 @@ final class WarmUp implements AutoCloseable {
 
     /** In a new cluster there is nothing to replay, and this takes no time. */
     void run(ClusterNode cluster, List<String> seeds) {
-        recent.adopt(takeSaved());
         cluster.transport().serve(QueryReplay.RECENT, (_, _) -> CompletableFuture.completedFuture(recent.samples()));
+        Samples own = takeSaved();
+        if (own.equals(REPLAYING)) {
+            LOG.warn("not warming up, since this node ended while it last did");
+        } else {
+            recent.adopt(own);
+            warmUp(cluster, seeds);
+        }
+        save();
+        thread.repeat(SAVE_EVERY, this::save);
+    }
+
+    private void warmUp(ClusterNode cluster, List<String> seeds) {
         seeds.stream()
                 .limit(SEEDS_ASKED)
                 .map(seed -> cluster.transport()
@@ -58,10 +75,9 @@ final class WarmUp implements AutoCloseable {
                 .forEach(reply -> recent.adopt(reply.join()));
         int traffic = recent.samples().traffic();
         if (traffic > 0) {
+            save(REPLAYING);
             replay(cluster, Duration.ofMillis(Math.clamp(MILLIS_PER_QUERY * traffic, LEAST_MILLIS, MOST_MILLIS)));
         }
-        thread.execute(this::save);
-        thread.repeat(SAVE_EVERY, this::save);
     }
 
     private void replay(ClusterNode cluster, Duration limit) {
@@ -77,7 +93,6 @@ final class WarmUp implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(thread.nanoTime() - startNanos));
     }
 
-    /** The file is gone until the replay is over, so that a query which ends the process cannot do so at each start. */
     private Samples takeSaved() {
         try {
             try {
@@ -91,8 +106,11 @@ final class WarmUp implements AutoCloseable {
         }
     }
 
-    private synchronized void save() {
-        Samples now = recent.samples();
+    private void save() {
+        save(recent.samples());
+    }
+
+    private synchronized void save(Samples now) {
         try {
             if (!now.equals(saved)) {
                 CheckedFile.write(file, Samples.class, now);

@@ -4,6 +4,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
@@ -150,7 +151,7 @@ final class ViewEntry {
             }
             Priority priority = reply.isDone() ? Priority.BACKGROUND : Priority.NORMAL;
             MaterializedView view = CpuScheduler.await(CompletableFuture.supplyAsync(
-                    () -> new MaterializedView(plan, work, memory),
+                    () -> Effort.under(work::checkpoint, () -> new MaterializedView(plan, work, memory)),
                     owner.engine.cpu().executor(priority)));
             kept = new Kept(view, memory, repeat.query().cut().id(), numbers);
             credit = 0;
@@ -185,7 +186,7 @@ final class ViewEntry {
         long most = owner.settings.eager() ? Long.MAX_VALUE : CREDIT_IN_RUNS * run + Math.min(0, credit);
         try (ViewRefresh work = begin(repeat, most, reply)) {
             if (!same) {
-                old.answer().advance(work);
+                Effort.under(work::checkpoint, () -> old.answer().advance(work));
             }
             kept = new Kept(old.answer(), old.memory(), repeat.query().cut().id(), numbers);
             settle(reply.isDone() ? -LATE_IN_RUNS * run - work.cost() : run - work.cost(), run);

@@ -129,12 +129,16 @@ final class ViewRefresh implements Pass, AutoCloseable {
 
     @Override
     public void handle(long rows) {
+        checkpoint();
+        spend(ViewCosts.PER_ROW_HANDLED * rows);
+        memory.add(BYTES_PER_ROW * rows);
+    }
+
+    void checkpoint() {
         CpuScheduler.checkpoint();
         if (stopped.isDone()) {
             throw stopped.join();
         }
-        spend(ViewCosts.PER_ROW_HANDLED * rows);
-        memory.add(BYTES_PER_ROW * rows);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cutline.acceptance.memory;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -58,6 +59,23 @@ record HungryStatements(RandomGenerator random) {
                 "SELECT count(*)" + from + " WHERE n IN ("
                         + list(pick(10, 20_000), i -> (i + 1) + pick("e131000", "e-16000")) + ")";
         };
+    }
+
+    /** One statement for each loop whose length a client chooses. Unless it is stopped, most would run for minutes or hours. */
+    List<String> endless() {
+        String count = "SELECT count(*) FROM " + pick("tiny", "wide") + " WHERE ";
+        String xs = "repeat('x', " + pick(2_000_000, 5_000_000) + " + n::int)";
+        return List.of(
+                count + xs + " LIKE '%' || repeat('x_', 500000) || 'y%xx'",
+                count + xs + " ~ '(x?x?x?){300}y'",
+                count + "translate(" + xs + ", repeat('y', 1000000), '') = k",
+                count + "k ~ ('(' || repeat('a', 900) || n || '){1000}')",
+                count + "n IN (" + list(2000, i -> "power(9.99, " + (130_000 - i) + ")") + ")",
+                "EXPLAIN " + count + "n IN (" + list(2000, i -> "power(9.99, " + (130_000 - i) + ")") + ")",
+                "SELECT sum(" + pick("ln(n + 2 + 1e-1000)", "exp(5999 + n * 1e-1000)") + ") FROM tiny",
+                "SELECT count(DISTINCT (n + 1) * 1e131000) FROM tiny",
+                "SELECT n FROM tiny " + pick("ORDER", "GROUP") + " BY " + list(90_000, i -> "n + " + i),
+                "SELECT " + "(".repeat(45) + "(n > 0)" + " IN (SELECT true))".repeat(45) + " FROM tiny");
     }
 
     private String text(int depth) {

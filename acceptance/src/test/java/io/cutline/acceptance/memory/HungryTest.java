@@ -144,6 +144,23 @@ class HungryTest {
         }
     }
 
+    @Test
+    void whatTimesOutLeavesNoWorkBehind() {
+        Random random = new Random(Long.getLong("hungry.seed", 1));
+        for (String query : new HungryStatements(random).endless()) {
+            assertThat(brief(outcome(random.nextInt(NODES), query, "1s")))
+                    .as(brief(query))
+                    .matches(ACCEPTABLE);
+        }
+        for (int node = 0; node < NODES; node++) {
+            RestClient rest = cluster.rest(node);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> rest.get("/metrics").body().contains("\ncutline_scans_running 0.0"));
+            assertThat(outcome(node, "SELECT count(*) AS never_planned FROM tiny", "1min"))
+                    .isEqualTo("ok");
+        }
+    }
+
     private static CompletableFuture<String> start(Supplier<String> request) {
         return CompletableFuture.supplyAsync(request, Thread::startVirtualThread)
                 .exceptionally(Throwable::toString);

@@ -13,12 +13,13 @@ import java.util.function.Supplier;
  * Runs a node's query work, a slice at a time, on about as many threads at once as it has cores. Thread-safe.
  *
  * <p>The work must call {@link #checkpoint} every millisecond or so, and do its waiting in {@link #await} or {@link #waiting}. It
- * must do neither while it holds a lock that other such work takes, since those who wait for a lock keep their cores. The static
- * methods are harmless on any other thread, so code need not know where it runs.
+ * must do neither while it holds a lock that other such work takes, since those who wait for a lock keep their cores: see
+ * {@link #keepingCore}. The static methods are harmless on any other thread, so code need not know where it runs.
  */
 public final class CpuScheduler {
     private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
     private static final ScopedValue<Runner> CURRENT = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> KEEPING_CORE = ScopedValue.newInstance();
     private static final ThreadFactory THREADS = Thread.ofVirtual().name("task").factory();
 
     private final int cores;
@@ -55,6 +56,15 @@ public final class CpuScheduler {
         if (CURRENT.isBound()) {
             CURRENT.get().checkpoint();
         }
+    }
+
+    /** Runs work that holds a lock. Its checkpoints can still stop it, but let no others run. */
+    public static <T> T keepingCore(Supplier<T> work) {
+        return ScopedValue.where(KEEPING_CORE, true).call(work::get);
+    }
+
+    public static void keepingCore(Runnable work) {
+        ScopedValue.where(KEEPING_CORE, true).run(work);
     }
 
     /** Joins the future, without a core. */
@@ -158,7 +168,7 @@ public final class CpuScheduler {
 
         @SuppressWarnings("ThreadPriorityCheck")
         void checkpoint() {
-            if (hasCore && System.nanoTime() - sliceBeganNanos >= RunQueue.SLICE_NANOS) {
+            if (hasCore && System.nanoTime() - sliceBeganNanos >= RunQueue.SLICE_NANOS && !KEEPING_CORE.isBound()) {
                 endSlice();
                 if (change(this, true, true)) {
                     // Where carriers are few, as in a test, other virtual threads need one now and then.

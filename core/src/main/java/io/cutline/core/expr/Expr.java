@@ -1,5 +1,6 @@
 package io.cutline.core.expr;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
 import io.cutline.core.wire.Tag;
@@ -36,6 +37,7 @@ public sealed interface Expr {
 
         @Override
         public boolean equals(Object other) {
+            Effort.step();
             return other instanceof Literal literal
                     && type() == literal.type()
                     && Objects.equals(value(), literal.value());
@@ -63,6 +65,19 @@ public sealed interface Expr {
 
         public Expr arg(int index) {
             return args.get(index);
+        }
+
+        /** As a record's own, but it can be stopped: calls share arguments, so a small expression may be a vast tree. */
+        @Override
+        public boolean equals(Object other) {
+            Effort.step();
+            return other instanceof Call call && op == call.op && type == call.type && args.equals(call.args);
+        }
+
+        @Override
+        public int hashCode() {
+            Effort.spend(args.size());
+            return (op.hashCode() * 31 + type.hashCode()) * 31 + args.hashCode();
         }
     }
 }

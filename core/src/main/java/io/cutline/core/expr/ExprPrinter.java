@@ -1,5 +1,6 @@
 package io.cutline.core.expr;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.TextFormat;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class ExprPrinter {
     }
 
     private String text(Expr expr) {
+        Effort.step();
         return switch (expr) {
             case Expr.Ref ref -> names.apply(ref.index());
             case Expr.Param param -> "$" + (param.index() + 1);

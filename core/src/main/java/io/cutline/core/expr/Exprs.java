@@ -2,6 +2,7 @@ package io.cutline.core.expr;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.wire.Tags;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ public final class Exprs {
 
     private static List<Expr> flatten(Op op, Expr neutral, List<Expr> conditions, List<Expr> into) {
         for (Expr condition : conditions) {
+            Effort.step();
             if (condition instanceof Expr.Call call && call.op() == op) {
                 flatten(op, neutral, call.args(), into);
             } else if (!condition.equals(neutral)) {
@@ -81,6 +83,7 @@ public final class Exprs {
     }
 
     private static void addColumns(Expr expr, BitSet columns) {
+        Effort.step();
         if (expr instanceof Expr.Ref ref) {
             columns.set(ref.index());
         } else if (expr instanceof Expr.Call call) {
@@ -89,6 +92,7 @@ public final class Exprs {
     }
 
     public static boolean anyMatch(Expr expr, Predicate<Expr> test) {
+        Effort.step();
         if (test.test(expr)) {
             return true;
         }
@@ -104,6 +108,7 @@ public final class Exprs {
 
     /** Applies the rule to every node, arguments first. What the rule returns is not visited again. */
     public static Expr rewrite(Expr expr, UnaryOperator<Expr> rule) {
+        Effort.step();
         if (!(expr instanceof Expr.Call call)) {
             return rule.apply(expr);
         }

@@ -3,6 +3,7 @@ package io.cutline.exec.coordinator;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
@@ -179,19 +180,23 @@ final class QueryRun implements Execution, OutputBuffer.Owner {
         void run() {
             try (memory;
                     spill) {
-                control.checkpoint();
-                Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
-                PhysicalPlan physicalPlan = planner.apply(subqueries);
-                analysis = () -> Stream.of(
-                                subqueries.analysis(),
-                                new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
-                                tasks.analysis())
-                        .flatMap(List::stream)
-                        .toList();
-                run(physicalPlan, this::answer);
+                Effort.under(control::checkpoint, this::planAndRun);
             } finally {
                 place.leave();
             }
+        }
+
+        private void planAndRun() {
+            control.checkpoint();
+            Subqueries subqueries = new Subqueries(query, scans, this::rowOf);
+            PhysicalPlan physicalPlan = planner.apply(subqueries);
+            analysis = () -> Stream.of(
+                            subqueries.analysis(),
+                            new Explanation(physicalPlan, query, Optional.of(scans.reports())).lines(),
+                            tasks.analysis())
+                    .flatMap(List::stream)
+                    .toList();
+            run(physicalPlan, this::answer);
         }
 
         private void run(PhysicalPlan physicalPlan, Sink out) {

@@ -3,6 +3,7 @@ package io.cutline.exec.exchange;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Scheduler;
@@ -48,7 +49,8 @@ final class RelayedPage {
     CompletableFuture<ScanReply> make(List<Step> merge, Executor merging) {
         gather(() -> {
             long tookNanos = clock.nanoTime() - startNanos;
-            merging.execute(() -> orFail(() -> reply.complete(answer(merged(merge), tookNanos))));
+            merging.execute(() -> orFail(() ->
+                    reply.complete(answer(Effort.under(this::checkpoint, () -> merged(merge)), tookNanos))));
         });
         return reply;
     }

@@ -1,5 +1,6 @@
 package io.cutline.exec.operator;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
@@ -205,10 +206,15 @@ public final class JoinTable implements BuildSide {
 
     private synchronized KeyIndex index() {
         if (index == null) {
-            Batch keyRows = keyRows();
-            index = new KeyIndex(Batches.types(keyRows), keyCount());
-            index.add(keyRows);
+            index = CpuScheduler.keepingCore(this::buildIndex);
         }
         return index;
+    }
+
+    private KeyIndex buildIndex() {
+        Batch keyRows = keyRows();
+        KeyIndex built = new KeyIndex(Batches.types(keyRows), keyCount());
+        built.add(keyRows);
+        return built;
     }
 }

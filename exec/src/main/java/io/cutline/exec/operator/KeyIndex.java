@@ -1,5 +1,6 @@
 package io.cutline.exec.operator;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
@@ -132,6 +133,8 @@ final class KeyIndex {
     private boolean same(int number, Vector[] columns, int row) {
         for (int i = 0; i < columns.length; i++) {
             if (!Values.equal(stored[i], number, columns[i], row)) {
+                // Keys can be made to share one hash.
+                Effort.step();
                 return false;
             }
         }

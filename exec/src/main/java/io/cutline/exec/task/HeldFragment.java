@@ -1,5 +1,6 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.memory.Memory;
 import io.cutline.shard.ShardStore;
 
@@ -18,7 +19,7 @@ final class HeldFragment implements FragmentCache.Held {
 
     synchronized OpenFragment open() {
         if (open == null) {
-            open = new OpenFragment(packed, memory, store);
+            open = CpuScheduler.keepingCore(() -> new OpenFragment(packed, memory, store));
         }
         return open;
     }

@@ -1,5 +1,6 @@
 package io.cutline.exec.task;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
@@ -172,7 +173,7 @@ final class OpenFragment {
             if (scanners.size() == SCANNERS_KEPT) {
                 scanners.pollFirstEntry();
             }
-            scanners.put(batch, capped.scanner(store, lists));
+            scanners.put(batch, CpuScheduler.keepingCore(() -> capped.scanner(store, lists)));
         }
         return scanners.get(batch);
     }

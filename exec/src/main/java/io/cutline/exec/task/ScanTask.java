@@ -3,6 +3,7 @@ package io.cutline.exec.task;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Priority;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
@@ -124,24 +125,32 @@ final class ScanTask {
 
     private void work(boolean helper) {
         try {
-            for (ShardBatch slice = take(); slice != null; slice = take()) {
-                Context context = new Context(
-                        memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
-                checkpoint();
-                ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
-                add(slice, outcome, context.memory().used());
-                if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
-                    callHelpers();
-                }
-            }
+            Effort.under(this::checkpoint, () -> takeSlices(helper));
         } catch (RuntimeException | Error e) {
             fail(e);
         }
     }
 
+    private void takeSlices(boolean helper) {
+        for (ShardBatch slice = take(); slice != null; slice = take()) {
+            Context context = new Context(
+                    memory.part(), this::checkpoint, fragment.fragment().tables()::get, Optional.empty());
+            checkpoint();
+            ShardBatch.Outcome outcome = slice.run(fragment, context, request.ordered(), pageBytes);
+            add(slice, outcome, context.memory().used());
+            if (!helper && helpers.isEmpty() && System.nanoTime() - workingSinceNanos > ALONE_NANOS) {
+                callHelpers();
+            }
+        }
+    }
+
     private void checkpoint() {
+        checkpoint(() -> failure != null || abandoned.getAsBoolean());
+    }
+
+    static void checkpoint(BooleanSupplier abandoned) {
         CpuScheduler.checkpoint();
-        if (failure != null || abandoned.getAsBoolean()) {
+        if (abandoned.getAsBoolean()) {
             throw ErrorCode.CANCELLED.error("the scan was abandoned");
         }
     }

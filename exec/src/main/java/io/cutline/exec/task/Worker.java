@@ -4,6 +4,7 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Task;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.rpc.Rpc;
@@ -110,7 +111,9 @@ public final class Worker implements AutoCloseable {
         try {
             reply.complete(fragments
                     .enter(request)
-                    .<ScanReply>map(entry -> page(request, stopwatch, staysHere, entry, unwanted))
+                    .<ScanReply>map(entry -> Effort.under(
+                            () -> ScanTask.checkpoint(unwanted),
+                            () -> page(request, stopwatch, staysHere, entry, unwanted)))
                     .orElseGet(ScanReply.Forgotten::new));
         } catch (RuntimeException | Error e) {
             CutlineException failure = CutlineException.of(e);
@@ -131,9 +134,7 @@ public final class Worker implements AutoCloseable {
             BooleanSupplier abandoned) {
         boolean moreToCome = false;
         try {
-            if (abandoned.getAsBoolean()) {
-                throw ErrorCode.CANCELLED.error("the scan was abandoned before it began");
-            }
+            ScanTask.checkpoint(abandoned);
             OpenFragment fragment = entry.held().open();
             try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
                 ScanReply.Page page = new ScanTask(request, fragment, cpu, pageBytes / request.pageShare(), abandoned)

@@ -37,11 +37,15 @@ final class Decorrelator {
     /** As {@link Opened}, but the conditions read only the keys, and an outer row meets at most one value of them. */
     record Keyed(Node rows, List<Ref> keys, List<Expr> conditions) {}
 
+    /** Lifting copies a shared subtree for each use, which may double at every level. {@link Domain} keeps it shared. */
+    private static final int MOST_LIFTED = 10_000;
+
     private final Workspace workspace;
     private final Node outer;
     private final BitSet outerVariables;
     private final IdentityHashMap<Node, Node> loosened = new IdentityHashMap<>();
     private final Set<Node> unrepeatable = Collections.newSetFromMap(new IdentityHashMap<>());
+    private int operatorsLifted;
 
     Decorrelator(Workspace workspace, Node outer) {
         this.workspace = workspace;
@@ -92,6 +96,8 @@ final class Decorrelator {
             return Optional.of(new Opened(node, List.of()));
         } else if (!node.isRepeatable() && !unrepeatable.add(node)) {
             // Lifting makes a copy for each use, and these copies might disagree. A domain makes one for all.
+            return Optional.empty();
+        } else if (++operatorsLifted > MOST_LIFTED) {
             return Optional.empty();
         }
         return switch (node) {

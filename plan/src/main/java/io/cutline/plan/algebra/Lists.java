@@ -1,5 +1,6 @@
 package io.cutline.plan.algebra;
 
+import io.cutline.core.cpu.Effort;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -10,6 +11,7 @@ public final class Lists {
     private Lists() {}
 
     public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
+        Effort.spend(1L + first.size() + second.size());
         List<T> both = new ArrayList<>(first);
         both.addAll(second);
         return both;
@@ -18,12 +20,14 @@ public final class Lists {
     public static <T, R> List<R> map(List<? extends T> list, Function<? super T, ? extends R> function) {
         List<R> mapped = new ArrayList<>(list.size());
         for (T element : list) {
+            Effort.step();
             mapped.add(function.apply(element));
         }
         return mapped;
     }
 
     public static <T> List<T> filter(List<T> list, Predicate<? super T> test) {
+        Effort.spend(1L + list.size());
         return list.stream().filter(test).toList();
     }
 }

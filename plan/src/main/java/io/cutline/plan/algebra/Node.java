@@ -1,5 +1,6 @@
 package io.cutline.plan.algebra;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -28,6 +29,7 @@ public sealed interface Node {
     List<Ref> columns();
 
     default List<Node> inputs() {
+        Effort.step();
         return switch (this) {
             case Scan _, Values _ -> List.of();
             case Filter filter -> List.of(filter.input());
@@ -41,6 +43,7 @@ public sealed interface Node {
     }
 
     default Node withInputs(UnaryOperator<Node> change) {
+        Effort.step();
         return switch (this) {
             case Scan _, Values _ -> this;
             case Filter(var input, var condition) -> new Filter(change.apply(input), condition);
@@ -118,6 +121,22 @@ public sealed interface Node {
             return kind == Kind.SEMI || kind == Kind.ANTI
                     ? left.columns()
                     : Lists.concat(left.columns(), right.columns());
+        }
+
+        /** As a record's own, but it can be stopped, since shared subtrees are compared once for each use. */
+        @Override
+        public boolean equals(Object other) {
+            Effort.step();
+            return other instanceof Join join
+                    && kind == join.kind
+                    && condition.equals(join.condition)
+                    && left.equals(join.left)
+                    && right.equals(join.right);
+        }
+
+        @Override
+        public int hashCode() {
+            return condition.hashCode();
         }
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.plan.algebra;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
@@ -59,6 +60,7 @@ public final class Workspace {
                 : subquery.rows().columns();
         Type type = subquery instanceof Subquery.Scalar ? columns.getFirst().type() : Type.BOOLEAN;
         for (Map.Entry<Integer, Subquery> known : subqueries.entrySet()) {
+            Effort.step();
             if (known.getValue().equals(subquery)) {
                 return new Ref(known.getKey(), type);
             }

@@ -1,5 +1,6 @@
 package io.cutline.plan.logical;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.AggregateCall;
@@ -23,6 +24,7 @@ public sealed interface Plan {
     record Scan(String index, List<Column> columns, Expr filter, List<Integer> output) implements Plan {
         @Override
         public List<Type> types() {
+            Effort.spend(output.size());
             return output.stream().map(column -> columns.get(column).type()).toList();
         }
     }
@@ -43,6 +45,7 @@ public sealed interface Plan {
     record Project(Plan input, List<Expr> columns) implements Plan {
         @Override
         public List<Type> types() {
+            Effort.spend(columns.size());
             return columns.stream().map(Expr::type).toList();
         }
     }
@@ -70,6 +73,7 @@ public sealed interface Plan {
 
         @Override
         public List<Type> types() {
+            Effort.step();
             return kind == Kind.SEMI || kind == Kind.ANTI
                     ? left.types()
                     : Stream.concat(left.types().stream(), right.types().stream())

@@ -1,5 +1,6 @@
 package io.cutline.plan.physical;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Vector;
 import io.cutline.plan.logical.Plan;
@@ -46,6 +47,7 @@ final class Estimates {
     }
 
     Estimate of(Plan plan, List<DynamicFilter> dynamicFilters) {
+        Effort.step();
         return switch (plan) {
             case Plan.Scan scan -> scan(scan, dynamicFilters);
             case Plan.Values values -> new Estimate(values.rows().size(), Double.MAX_VALUE);

@@ -1,5 +1,6 @@
 package io.cutline.shard.part;
 
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.expr.value.Words;
 import io.cutline.shard.column.RowSet;
 import java.util.ArrayList;
@@ -37,7 +38,12 @@ final class MemtableTerms {
         return bytes;
     }
 
-    synchronized void collect(IntFunction<Object> values, Set<String> wanted, int from, int to, RowSet into) {
+    void collect(IntFunction<Object> values, Set<String> wanted, int from, int to, RowSet into) {
+        CpuScheduler.keepingCore(() -> catchUpAndCollect(values, wanted, from, to, into));
+    }
+
+    private synchronized void catchUpAndCollect(
+            IntFunction<Object> values, Set<String> wanted, int from, int to, RowSet into) {
         for (; indexedRows < to; indexedRows++) {
             if (values.apply(indexedRows) instanceof String text) {
                 index(text, indexedRows);

@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.ShardReader;
@@ -93,6 +94,7 @@ final class KeyedScan {
         visited += count;
         int kept = count;
         for (RowTest test : tests) {
+            Effort.spend(kept);
             kept = test.keep(rows, kept);
         }
         kept = run.keepVisible(rows, kept);

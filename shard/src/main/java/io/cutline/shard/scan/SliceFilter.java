@@ -1,5 +1,6 @@
 package io.cutline.shard.scan;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.memory.MemoryAccount;
 import io.cutline.shard.column.Codes;
 import java.util.List;
@@ -33,6 +34,7 @@ final class SliceFilter {
         int leader = tests.length == 0 ? -1 : 0;
         double leadersShare = Double.POSITIVE_INFINITY;
         for (int i = 0; i < tests.length; i++) {
+            Effort.step();
             tests[i] = conditions.get(i).bind(slice, memory);
             if (tests[i] == null) {
                 return null;
@@ -79,6 +81,7 @@ final class SliceFilter {
     }
 
     boolean mayPass(int block) {
+        Effort.spend(tests.length);
         for (RowTest test : tests) {
             if (!test.mayPass(block)) {
                 return false;
@@ -110,6 +113,7 @@ final class SliceFilter {
     /** Writes the visible rows from {@code from} up to {@code to} that pass, and counts them. */
     int select(int from, int to, int[] rows) {
         int count = leader < 0 ? RowTest.fill(from, to, rows) : tests[leader].select(from, to, rows);
+        Effort.spend(to - from);
         return keep(leader, rows, count);
     }
 
@@ -118,6 +122,7 @@ final class SliceFilter {
         int kept = count;
         for (int i = 0; i < tests.length && kept > 0; i++) {
             if (i != passed) {
+                Effort.spend(kept);
                 kept = tests[i].keep(rows, kept);
             }
         }

@@ -4,6 +4,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
@@ -117,6 +118,7 @@ public final class Binder {
     }
 
     void step(int count) {
+        Effort.step();
         steps += count;
         if (steps > MAX_STEPS) {
             throw ErrorCode.TOO_COMPLEX.error("the statement's expressions are too large");

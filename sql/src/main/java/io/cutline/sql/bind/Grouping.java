@@ -16,6 +16,7 @@ import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +65,7 @@ final class Grouping {
 
     /** Fails if the value reads a column that varies within a group. */
     Expr overGroups(Expr value, int at) {
-        Expr grouped = replaceKeys(value);
+        Expr grouped = replaceKeys(value, new HashMap<>());
         BitSet read = workspace.reads(List.of(grouped));
         names.tables().forEach((table, fields) -> {
             for (Field field : fields) {
@@ -107,15 +108,22 @@ final class Grouping {
         return filter == null || !(Exprs.canFail(arg) || workspace.hasSubquery(arg)) ? arg : Terms.onlyIf(filter, arg);
     }
 
-    /** From the top down, since one key may hold another. */
-    private Expr replaceKeys(Expr value) {
+    /**
+     * From the top down, since one key may hold another.
+     *
+     * @param replaced what has become of each subquery so far. One that is the left side of another stands in it twice
+     */
+    private Expr replaceKeys(Expr value, Map<Expr, Expr> replaced) {
         if (keys.containsKey(value) && !Terms.isConstant(value)) {
             return keys.get(value);
         } else if (workspace.subquery(value).orElse(null) instanceof Subquery.Any any) {
-            return workspace.standIn(any.map(this::replaceKeys));
+            if (!replaced.containsKey(value)) {
+                replaced.put(value, workspace.standIn(any.map(outer -> replaceKeys(outer, replaced))));
+            }
+            return replaced.get(value);
         }
         return value instanceof Expr.Call call
-                ? new Expr.Call(call.op(), call.type(), Lists.map(call.args(), this::replaceKeys))
+                ? new Expr.Call(call.op(), call.type(), Lists.map(call.args(), arg -> replaceKeys(arg, replaced)))
                 : value;
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.sql.bind;
 
+import io.cutline.core.cpu.Effort;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,7 @@ final class Spelling {
 
     /** Levenshtein's distance, ignoring case. */
     private static int distance(String a, String b) {
+        Effort.spend((long) a.length() * b.length());
         int[] row = IntStream.rangeClosed(0, b.length()).toArray();
         for (int i = 0; i < a.length(); i++) {
             int diagonal = row[0]++;

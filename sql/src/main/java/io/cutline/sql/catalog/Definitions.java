@@ -1,6 +1,7 @@
 package io.cutline.sql.catalog;
 
 import com.google.common.io.Resources;
+import io.cutline.core.cpu.Effort;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Query;
@@ -28,8 +29,8 @@ public final class Definitions {
 
     static {
         try {
-            Lexer.statements(Resources.toString(Definitions.class.getResource("catalog.sql"), StandardCharsets.UTF_8))
-                    .forEach(Definitions::define);
+            String text = Resources.toString(Definitions.class.getResource("catalog.sql"), StandardCharsets.UTF_8);
+            Effort.unstoppable(() -> Lexer.statements(text).forEach(Definitions::define));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

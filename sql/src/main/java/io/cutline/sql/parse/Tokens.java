@@ -1,6 +1,7 @@
 package io.cutline.sql.parse;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.sql.parse.Token.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ final class Tokens {
     }
 
     Token peek(int ahead) {
+        Effort.spend(1);
         return tokens.get(Math.min(next + ahead, tokens.size() - 1));
     }
 
@@ -113,6 +115,7 @@ final class Tokens {
 
     /** The tokens taken since a mark, in a form that is equal wherever they stand. */
     List<String> since(int mark) {
+        Effort.spend(next - mark);
         return takenSince(mark).stream()
                 .map(token -> token.kind() + " " + token.text())
                 .toList();

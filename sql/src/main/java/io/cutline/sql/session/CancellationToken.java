@@ -3,6 +3,7 @@ package io.cutline.sql.session;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.exec.admission.Ticket;
 import java.time.Duration;
@@ -70,10 +71,22 @@ final class CancellationToken implements AutoCloseable {
     <T> T forClient(Supplier<T> work) {
         ticket.ifPresent(Ticket::resume);
         try {
-            return work.get();
+            return compute(work);
         } finally {
             ticket.ifPresent(Ticket::pause);
         }
+    }
+
+    /** Does work on the session's own thread, until the statement is cancelled. */
+    <T> T compute(Supplier<T> work) {
+        return Effort.under(this::checkpoint, work);
+    }
+
+    /** Nothing preempts a virtual thread, and other connections need its carrier. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    private void checkpoint() {
+        check();
+        Thread.yield();
     }
 
     void used(long cpuNanos) {

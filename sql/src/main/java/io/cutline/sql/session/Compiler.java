@@ -15,10 +15,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -31,10 +27,8 @@ final class Compiler {
     private static final int TOKENS_OF_ANY_PLAN = 16;
     private static final int MAX_CACHED_TOKENS = 2_000;
     private static final int MAX_CACHED_KEY_LENGTH = 32_000;
-    private static final int MAX_WAITING = 2_000;
     private static final Set<ErrorCode> MAY_BE_OUT_OF_DATE =
             EnumSet.of(ErrorCode.INDEX_NOT_FOUND, ErrorCode.UNDEFINED_COLUMN, ErrorCode.UNAVAILABLE);
-    private static final long STACK_BYTES = 64L << 20;
 
     /** @param lifted the values of the parameters that stand for literals. Either all do or none */
     record Planned(Compiled compiled, List<Expr.Literal> lifted) {
@@ -46,30 +40,13 @@ final class Compiler {
     private final Catalog catalog;
     private final BaseTables tables;
     private final PooledCache<String, Compiled> plans;
-    /** Planning recurses deeply and never yields, so it stays off the callers' virtual threads. */
-    private final ThreadPoolExecutor planners;
+    private final Planners planners;
 
     Compiler(Catalog catalog, ChildPool pool) {
         this.tables = BaseTables.NONE;
         this.catalog = catalog;
         this.plans = new PooledCache<>(pool, Math.min(pool.limitBytes() / 4 * 3, MAX_CACHE_BYTES));
-        int threads = Math.max(2, Runtime.getRuntime().availableProcessors() / 2);
-        this.planners = new ThreadPoolExecutor(
-                threads,
-                threads,
-                1,
-                TimeUnit.MINUTES,
-                new ArrayBlockingQueue<>(MAX_WAITING),
-                Thread.ofPlatform()
-                        .name("planner-", 0)
-                        .daemon()
-                        .stackSize(STACK_BYTES)
-                        .factory(),
-                (_, _) -> {
-                    throw ErrorCode.OVERLOADED.error(
-                            "more than ", MAX_WAITING, " statements are waiting to be planned");
-                });
-        planners.allowCoreThreadTimeOut(true);
+        this.planners = new Planners();
     }
 
     private Compiler(Catalog catalog, BaseTables tables, Compiler shared) {
@@ -127,8 +104,7 @@ final class Compiler {
         // It looks again when its turn comes, since many connections send a new query at once.
         Supplier<Compiled> planning =
                 () -> cached(key, shape.zone(), state).orElseGet(() -> planAndKeep(key, shape, state));
-        Compiled compiled = cached(key, shape.zone(), state)
-                .orElseGet(() -> watch.await(CompletableFuture.supplyAsync(planning, planners)));
+        Compiled compiled = cached(key, shape.zone(), state).orElseGet(() -> planners.run(planning, watch));
         return new Planned(compiled, shape.values(compiled.parameterTypes()));
     }
 

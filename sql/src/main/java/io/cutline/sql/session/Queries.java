@@ -74,15 +74,13 @@ final class Queries implements QueryResult.Owner {
     private QueryResult.Run run(PreparedQuery query, List<Object> values, Snapshot snapshot) {
         try {
             Engine.Query bound = bind(query.planned(), values, snapshot);
-            if (snapshot.report().isPresent()) {
-                // Literals that were lifted are still in the tokens, and a query that has any has no other values.
-                host.recent()
-                        .note(
-                                query.tokens(),
-                                bound.params().subList(0, values.size()),
-                                settings.get(Setting.TIME_ZONE));
-            }
-            return new QueryResult.Run(host.engine().start(bound), snapshot);
+            // Literals that were lifted are still in the tokens, and a query that has any has no other values.
+            List<Expr.Literal> parameters = bound.params().subList(0, values.size());
+            String zone = settings.get(Setting.TIME_ZONE);
+            Runnable answered = snapshot.report().isPresent()
+                    ? () -> host.recent().note(query.tokens(), parameters, zone)
+                    : () -> {};
+            return new QueryResult.Run(host.engine().start(bound), snapshot, answered);
         } catch (RuntimeException e) {
             snapshot.close();
             throw e;

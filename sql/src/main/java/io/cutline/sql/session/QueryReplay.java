@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * waits while classes load, code is compiled, and columns and projections are built.
  *
  * <p>It runs as many as a node of the cluster did in half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
- * an equal share of the time, so a heavy one runs seldom. Only queries that their users had the right to run were ever noted.
+ * an equal share of the time, so a heavy one runs seldom. Only queries that were answered in full were ever noted.
  */
 public final class QueryReplay {
     /** Asks a node what it has lately run. */

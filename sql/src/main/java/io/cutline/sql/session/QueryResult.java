@@ -26,8 +26,12 @@ final class QueryResult implements Result {
         void closed(QueryResult result);
     }
 
-    /** The query at one cut. */
-    record Run(Execution execution, Snapshot snapshot) implements AutoCloseable {
+    /**
+     * The query at one cut.
+     *
+     * @param answered is run if it reaches the end of its rows
+     */
+    record Run(Execution execution, Snapshot snapshot, Runnable answered) implements AutoCloseable {
         @Override
         public void close() {
             try (snapshot) {
@@ -105,6 +109,9 @@ final class QueryResult implements Result {
             next = watch.forClient(this::nextBatch);
         } while (next.isPresent() && next.get().rows() == 0);
         rerun = NO_RERUN;
+        if (next.isEmpty()) {
+            run.answered().run();
+        }
         return next;
     }
 

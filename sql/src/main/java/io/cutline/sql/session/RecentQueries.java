@@ -1,6 +1,7 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.expr.Expr;
+import io.cutline.core.wire.Added;
 import io.cutline.sql.parse.Token;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -10,7 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
-/** The last few queries of each shape that this node has lately started, for a {@link QueryReplay}. Thread-safe. */
+/** The last few queries of each shape that this node has lately answered, for a {@link QueryReplay}. Thread-safe. */
 public final class RecentQueries {
     /** How busy a node is counts its queries in this long. */
     private static final Duration PERIOD = Duration.ofSeconds(30);
@@ -39,9 +40,15 @@ public final class RecentQueries {
         }
     }
 
-    /** @param traffic how many queries the node started in half a minute, when it last had any */
-    public record Samples(List<Sample> all, int traffic) {
-        public static final Samples NONE = new Samples(List.of(), 0);
+    /**
+     * @param traffic how many queries the node answered in half a minute, when it last had any
+     * @param answered false if they are from a build that noted queries before it ran them, so that any may be fatal
+     */
+    public record Samples(
+            List<Sample> all,
+            int traffic,
+            @Added(tag = 0, skippable = true) boolean answered) {
+        public static final Samples NONE = new Samples(List.of(), 0, true);
     }
 
     private final InstantSource clock;
@@ -93,7 +100,9 @@ public final class RecentQueries {
     /** Takes these in place of its own, unless its own are from a busier node. They keep their age. */
     public synchronized void adopt(Samples others) {
         List<Sample> young = others.all().stream().filter(this::isYoung).toList();
-        if (!young.isEmpty() && others.traffic() > samples().traffic()) {
+        if (others.answered()
+                && !young.isEmpty()
+                && others.traffic() > samples().traffic()) {
             byShape.clear();
             young.forEach(sample -> add(sample.shape(), sample));
             inThisPeriod = others.traffic();
@@ -107,7 +116,8 @@ public final class RecentQueries {
                 ? Samples.NONE
                 : new Samples(
                         byShape.values().stream().flatMap(Deque::stream).toList(),
-                        Math.max(inThisPeriod, inLastPeriod));
+                        Math.max(inThisPeriod, inLastPeriod),
+                        true);
     }
 
     private boolean isYoung(Sample sample) {

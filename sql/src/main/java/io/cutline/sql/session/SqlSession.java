@@ -48,7 +48,7 @@ final class SqlSession implements Session {
             List<List<Token>> all = memory.read(text);
             if (all.size() > 1) {
                 // A syntax error anywhere keeps them all from running.
-                all.forEach(Parser::parse);
+                parse(all);
             }
             return all;
         });
@@ -99,12 +99,22 @@ final class SqlSession implements Session {
     Prepared prepareQuery(List<Token> tokens, List<Type> declared) {
         transaction.requireNotFailed();
         try (CancellationToken watch = queries.watch()) {
-            return new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch);
+            return watch.compute(() -> new PreparedQuery(compiler, tokens, declared, timeZone(), true, watch));
+        }
+    }
+
+    /** Parses them all, and gives the last. */
+    private Statement parse(List<List<Token>> statements) {
+        try (CancellationToken watch = queries.watch()) {
+            return watch.compute(() -> {
+                statements.subList(0, statements.size() - 1).forEach(Parser::parse);
+                return Parser.parse(statements.getLast());
+            });
         }
     }
 
     private Prepared prepareOther(List<Token> tokens, List<Type> declared) {
-        Statement statement = Parser.parse(tokens);
+        Statement statement = parse(List.of(tokens));
         if (statement instanceof Statement.Copy copy) {
             return new PreparedCopy(prepareQuery(copy.query(), declared), copy.format());
         }

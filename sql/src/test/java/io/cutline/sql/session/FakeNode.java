@@ -66,6 +66,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     long bytesOfACursor;
     int rowsBeforeDrop;
     Runnable whileAcquiring = () -> {};
+    Runnable whileBinding = () -> {};
 
     private final Map<Runnable, Duration> timers = new ConcurrentHashMap<>();
     private ClusterState agreed = ClusterState.EMPTY;
@@ -136,6 +137,10 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
         });
     }
 
+    int timers() {
+        return timers.size();
+    }
+
     boolean holdsNothing() {
         return leases.get() == 0 && executions.get() == 0 && timers.isEmpty();
     }
@@ -198,6 +203,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     @Override
     public Execution start(Engine.Query query) {
+        whileBinding.run();
         queries.add(query);
         executions.incrementAndGet();
         CompletableFuture<Optional<Batch>> rows =
@@ -248,6 +254,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     @Override
     public List<String> explain(Engine.Query query) {
+        whileBinding.run();
         return List.of("explanation");
     }
 

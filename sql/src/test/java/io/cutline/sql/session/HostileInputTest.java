@@ -57,6 +57,15 @@ class HostileInputTest {
                 Named.of("OR", "SELECT 1 FROM orders WHERE " + list(10_000, " OR ", i -> "buyer_id = " + i)),
                 Named.of("UNION", list(500, " UNION ", i -> "SELECT 1 FROM orders WHERE buyer_id = " + i)),
                 Named.of(
+                        "IN in IN, over groups",
+                        "SELECT " + "(".repeat(45) + "a" + " IN (SELECT true))".repeat(45)
+                                + " FROM (VALUES (true)) t(a) GROUP BY a"),
+                Named.of(
+                        "a correlated WITH doubling",
+                        "SELECT (WITH w0 AS (SELECT WHERE a > 0), "
+                                + list(40, ", ", i -> "w%d AS (SELECT FROM w%d p, w%<d q)".formatted(i + 1, i))
+                                + " SELECT count(*) FROM w40) FROM (VALUES (1)) t(a)"),
+                Named.of(
                         "WITH doubling",
                         "WITH w0 AS (SELECT 1), "
                                 + list(40, ", ", i -> "w%d AS (SELECT 1 FROM w%d a, w%<d b)".formatted(i + 1, i))

@@ -9,6 +9,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.settings.NodeSetting;
+import io.cutline.core.wire.Codec;
 import io.cutline.cut.Cuts;
 import io.cutline.exec.Engine;
 import io.cutline.exec.admission.Ticket;
@@ -132,7 +133,7 @@ class SessionTest {
         run("SELECT 1; SELECT count(*) FROM orders WHERE buyer_id = 7; SELECT count(*) FROM buyers");
         run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
         session.execute(session.prepare("SELECT 1 FROM orders WHERE status = $1", List.of()), List.of("open"))
-                .close();
+                .next();
         var codec = QueryReplay.RECENT.reply();
         RecentQueries.Samples samples =
                 codec.decode(codec.encode(service.recentQueries().samples()));
@@ -149,6 +150,30 @@ class SessionTest {
                 .containsExactlyInAnyOrder("7", "open");
         assertThat(returning.holdsNothing()).isTrue();
         assertThat(its.replay(Duration.ZERO)).isZero();
+    }
+
+    @Test
+    void onlyAQueryThatWasAnsweredIsKeptForReplay() throws InterruptedException {
+        session.run(QUERY).next().close();
+        node.rowsStall = true;
+        assertThat(interrupted(() -> node.pass(Duration.ofMinutes(5)))).hasMessageContaining("statement_timeout");
+        assertThat(service.recentQueries().samples().all()).isEmpty();
+
+        node.rowsStall = false;
+        run(QUERY);
+        assertThat(service.recentQueries().samples().all()).hasSize(1);
+    }
+
+    @Test
+    void queriesThatAnOlderBuildNotedBeforeTheyRanAreNotReplayed() {
+        run(QUERY);
+        record OlderSamples(List<RecentQueries.Sample> all, int traffic) {}
+        byte[] older = Codec.of(OlderSamples.class)
+                .encode(new OlderSamples(service.recentQueries().samples().all(), 1));
+
+        SqlService returning = new FakeNode().service();
+        returning.recentQueries().adopt(QueryReplay.RECENT.reply().decode(older));
+        assertThat(returning.replay(Duration.ofHours(1))).isZero();
     }
 
     @Test

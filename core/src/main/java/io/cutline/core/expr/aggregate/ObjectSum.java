@@ -4,6 +4,7 @@ import io.cutline.core.data.Interval;
 import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.value.Intervals;
 import io.cutline.core.expr.value.Numerics;
+import io.cutline.core.expr.value.Values;
 import java.math.BigDecimal;
 
 /** {@code sum} and {@code avg} of numerics and intervals. */
@@ -14,6 +15,7 @@ final class ObjectSum extends BoxedAccumulator {
 
     @Override
     Object combine(Object earlier, Object later) {
+        Values.spendOn(earlier);
         return earlier instanceof BigDecimal sum
                 ? sum.add((BigDecimal) later)
                 : Intervals.add((Interval) earlier, (Interval) later);

@@ -45,7 +45,9 @@ record Comparison(Op op, Node left, Node right) implements Node {
         for (int row = 0; row < result.length; row++) {
             if (!sides.isNull(row)) {
                 Object other = b[row * sides.step()];
-                int order = textEquality ? (a[row].equals(other) ? 0 : 1) : Values.compare(a[row], other);
+                int order = textEquality
+                        ? (Values.sameText((String) a[row], other) ? 0 : 1)
+                        : Values.compare(a[row], other);
                 result[row] = outcome(outcomes, order);
             }
         }

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
@@ -23,6 +24,7 @@ final class Compiler {
     }
 
     static Node compile(Expr expr) {
+        Effort.step();
         return switch (expr) {
             case Expr.Ref ref -> rows -> rows.column(ref.index());
             case Expr.Literal literal -> new Constant(literal.single());
@@ -55,6 +57,7 @@ final class Compiler {
             case EQ, NE, LT, LE, GT, GE -> new Comparison(call.op(), args.get(0), args.get(1));
             case IS_NULL, IS_NOT_NULL -> rows -> testNull(args.getFirst().evaluate(rows), call.op() == Op.IS_NULL);
             case IN -> InList.of(args.getFirst(), args.subList(1, args.size()));
+            case REGEX, IREGEX -> RegexMatch.of(call, args);
             case CASE -> Choice.caseOf(call.type(), args);
             case COALESCE -> Choice.coalesce(call.type(), args);
             case CAST -> cast(call, args);

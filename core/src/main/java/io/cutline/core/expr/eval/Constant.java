@@ -6,6 +6,7 @@ import io.cutline.core.data.Vector;
 record Constant(Vector single) implements Node {
     @Override
     public Vector evaluate(Rows rows) {
+        rows.spend();
         return single.gather(new int[rows.count()], rows.count());
     }
 }

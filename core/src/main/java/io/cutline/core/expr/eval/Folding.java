@@ -1,6 +1,7 @@
 package io.cutline.core.expr.eval;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
@@ -87,6 +88,7 @@ public final class Folding {
                     .sum();
             return isWorthKeeping(folded, before) ? folded : call;
         } catch (CutlineException _) {
+            Effort.check();
             return call;
         }
     }

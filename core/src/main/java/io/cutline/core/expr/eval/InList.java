@@ -1,5 +1,6 @@
 package io.cutline.core.expr.eval;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.LongVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -30,6 +31,17 @@ final class InList implements Node {
     }
 
     static Node of(Node value, List<Node> list) {
+        if (list.stream().allMatch(Constant.class::isInstance)) {
+            return anyEquals(value, list);
+        }
+        // The value is computed once. Once for each item would take exponential time where it is itself an IN.
+        Node tests = anyEquals(Rows::lastColumn, list);
+        return rows -> rows.count() == 0
+                ? new LongVector(Type.BOOLEAN, new long[0], null)
+                : tests.evaluate(rows.with(value.evaluate(rows)));
+    }
+
+    private static Node anyEquals(Node value, List<Node> list) {
         List<Node> tests = new ArrayList<>();
         VectorBuilder constants = null;
         for (Node item : list) {
@@ -64,6 +76,7 @@ final class InList implements Node {
         int mask = slots.length - 1;
         int slot = (int) SeededHash.of(values, row) & mask;
         while (slots[slot] != 0 && !Values.equal(items, slots[slot] - 1, values, row)) {
+            Effort.step();
             slot = (slot + 1) & mask;
         }
         return slot;

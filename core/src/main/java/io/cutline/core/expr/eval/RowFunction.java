@@ -1,6 +1,7 @@
 package io.cutline.core.expr.eval;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Type;
 import io.cutline.core.data.Vector;
@@ -29,6 +30,9 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
 
     /** So that narrow rows seldom have to ask. */
     private static final int ROOM_AHEAD_BYTES = 32 << 10;
+
+    /** High, since a call on small numerics may work on very long ones. */
+    private static final int STEPS_PER_CALL = 512;
 
     interface Body {
         Object apply(Args args);
@@ -108,7 +112,9 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
                 current.values()[i] = value;
                 anyNull |= value == null;
                 chars += length(value);
+                Values.spendOn(value);
             }
+            Effort.spend(STEPS_PER_CALL + columns.length);
             if (strict && anyNull) {
                 result.addNull();
                 continue;
@@ -120,7 +126,10 @@ record RowFunction(Type type, boolean strict, List<Node> args, Body body, ToLong
                 scratch.makeRoom(roomBytes);
             }
             Object value = body.apply(current);
-            madeBytes += makesObjects ? BYTES_PER_OBJECT + ObjectVector.widthOf(value) : 0;
+            if (makesObjects) {
+                madeBytes += BYTES_PER_OBJECT + ObjectVector.widthOf(value);
+                Values.spendOn(value);
+            }
             result.add(value);
         }
         scratch.release(argumentBytes);

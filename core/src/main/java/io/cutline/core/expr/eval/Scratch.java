@@ -26,6 +26,7 @@ public final class Scratch {
         boolean accept(int from, T result);
     }
 
+    private final MemoryAccount account;
     private final Reservation reservation;
     private int rowsAtOnce = Batch.TARGET_ROWS;
     private boolean severalRows;
@@ -33,6 +34,7 @@ public final class Scratch {
     private long peakBytes;
 
     public Scratch(MemoryAccount account) {
+        this.account = account;
         reservation = new Reservation(account);
     }
 
@@ -87,6 +89,11 @@ public final class Scratch {
     void hold(long bytes) {
         makeRoom(bytes);
         heldBytes += bytes;
+    }
+
+    /** For memory that fewer rows at a time would not lessen. */
+    Reservation apart() {
+        return new Reservation(account);
     }
 
     long heldBytes() {

@@ -5,7 +5,6 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Op;
 import io.cutline.core.expr.eval.RowFunction.Body;
 import io.cutline.core.expr.value.Like;
-import io.cutline.core.expr.value.Regex;
 import io.cutline.core.expr.value.Strings;
 import io.cutline.core.expr.value.TextFormat;
 import io.cutline.core.expr.value.Words;
@@ -25,7 +24,6 @@ final class TextFunctions {
     static Optional<Body> find(Expr.Call call) {
         Body body = switch (call.op()) {
             case LIKE, ILIKE -> test(call, pattern -> Like.compile(pattern, call.op() == Op.ILIKE)::matches);
-            case REGEX, IREGEX -> test(call, pattern -> Regex.compile(pattern, call.op() == Op.IREGEX));
             case MATCH -> test(call, TextFunctions::hasAnyWordOf);
             case LIKE_ESCAPE -> a -> Like.withBackslashes(a.text(0), a.text(1));
             case APPEND -> a -> a.text(0) + a.text(1);

@@ -1,6 +1,7 @@
 package io.cutline.core.expr.value;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import java.util.Arrays;
 
 /** A LIKE pattern whose escape character is the backslash. Matching is linear, except that a piece after a {@code %} that has a {@code _} may take its length times the text's. */
@@ -95,8 +96,15 @@ public final class Like {
             if (text.regionMatches(true, at, clue, 0, clue.length())) {
                 return true;
             }
+            spendOnRetry(text, clue.length());
         }
         return false;
+    }
+
+    private static void spendOnRetry(String text, int compared) {
+        if (text.length() > Values.NARROW_WIDTH) {
+            Effort.spend(1L + compared);
+        }
     }
 
     /** On a mismatch, only the latest {@code %} need take one more character: earlier ones could gain nothing. */
@@ -129,6 +137,7 @@ public final class Like {
                 token++;
                 position += Character.charCount(character);
             } else if (afterRun >= 0) {
+                spendOnRetry(text, token - afterRun);
                 token = afterRun;
                 runEnd += Character.charCount(text.codePointAt(runEnd));
                 position = runEnd;

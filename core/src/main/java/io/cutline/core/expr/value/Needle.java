@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -11,13 +12,16 @@ final class Needle {
 
     private static final long PRIME = Integer.MAX_VALUE;
 
+    /** How many places are tried between two chances to stop. */
+    private static final int STRETCH = 1 << 16;
+
     private Needle() {}
 
     /** Equals {@code text.indexOf(part, from)}. */
     static int find(String text, String part, int from) {
         int length = part.length();
         if (length <= LONGEST_PLAIN || text.length() - from - length < LONGEST_PLAIN) {
-            return text.indexOf(part, from);
+            return findPlainly(text, part, from);
         }
         // Drawn anew, so that no text can be made to collide.
         long base = ThreadLocalRandom.current().nextLong(2, PRIME);
@@ -30,6 +34,9 @@ final class Needle {
             leavingWeight = leavingWeight * base % PRIME;
         }
         for (int at = from; ; at++) {
+            if (at % STRETCH == 0) {
+                Effort.spend(STRETCH);
+            }
             if (window == wanted && text.startsWith(part, at)) {
                 return at;
             }
@@ -38,5 +45,17 @@ final class Needle {
             }
             window = (window * base + text.charAt(at + length) + (PRIME - leavingWeight) * text.charAt(at)) % PRIME;
         }
+    }
+
+    private static int findPlainly(String text, String part, int from) {
+        int start = from;
+        for (; text.length() - start - part.length() > STRETCH; start += STRETCH) {
+            int found = text.indexOf(part, start, start + STRETCH + part.length());
+            if (found >= 0) {
+                return found;
+            }
+            Effort.spend(STRETCH);
+        }
+        return text.indexOf(part, start);
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -97,6 +98,7 @@ public final class NumericPowers {
         BigDecimal sum = BigDecimal.ONE;
         BigDecimal term = BigDecimal.ONE;
         for (int n = 1; 2 * n <= digits.getPrecision(); n++) {
+            Effort.spend(digits.getPrecision());
             term = term.multiply(exponent).divide(BigDecimal.valueOf(n), digits);
             sum = sum.add(term, digits);
         }
@@ -105,6 +107,7 @@ public final class NumericPowers {
 
     /** Takes roots until the value is near one, then sums the series of {@code 2 atanh((x - 1) / (x + 1))}. */
     private static BigDecimal ln(BigDecimal value, MathContext digits) {
+        Effort.spend(digits.getPrecision());
         BigDecimal excess = value.subtract(BigDecimal.ONE);
         if (excess.abs().compareTo(SMALL) > 0) {
             return ln(value.sqrt(digits), digits).multiply(BigDecimal.TWO);
@@ -113,6 +116,7 @@ public final class NumericPowers {
         BigDecimal square = term.multiply(term, digits);
         BigDecimal sum = term;
         for (int n = 3; 2 * n <= digits.getPrecision(); n += 2) {
+            Effort.spend(digits.getPrecision());
             term = term.multiply(square, digits);
             sum = sum.add(term.divide(BigDecimal.valueOf(n), digits), digits);
         }

@@ -48,7 +48,9 @@ public final class Numerics {
         if ((long) value.precision() - value.scale() > MAX_WHOLE_DIGITS || value.scale() > MAX_SCALE) {
             throw overflow();
         }
-        return value.scale() < 0 ? value.setScale(0) : value;
+        BigDecimal numeric = value.scale() < 0 ? value.setScale(0) : value;
+        Values.spendOn(numeric);
+        return numeric;
     }
 
     public static BigDecimal of(double value) {

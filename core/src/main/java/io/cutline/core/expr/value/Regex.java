@@ -4,6 +4,10 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -16,21 +20,52 @@ public final class Regex {
     /** RE2 writes out each counted repetition, so nested ones multiply. */
     private static final long MAX_WRITTEN_OUT = 1_000_000;
 
+    /** An instruction, its places in the matcher's two queues, and a thread in each. */
+    private static final long BYTES_PER_INSTRUCTION = 200;
+
+    /** A match that cannot take more steps than this runs on the text itself, which is faster. */
+    private static final long UNCOUNTED_STEPS = 1 << 18;
+
     private static final Pattern ESCAPED_SIGN = Pattern.compile("\\\\[^a-zA-Z0-9]");
 
     /** Other escapes, flags and lookaround, collating elements, word bounds, and a bound that is not well formed. */
     private static final Pattern READ_OTHERWISE =
             Pattern.compile("\\\\[^dDsSwWnrtf]|\\(\\?[^:]|\\[[.=]|\\[:[<>^]|\\{\\d+(,\\d*([^\\d}]|$)|[^\\d,}]|$)");
 
-    private static final Pattern COUNT = Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}");
+    /** A count, whose upper bound is the group; or an escape, a class or a character. */
+    private static final Pattern ITEM = Pattern.compile(
+            "\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*\\]|.", Pattern.DOTALL);
 
     private Regex() {}
 
-    /** Tests whether any part of a text matches. */
-    public static Predicate<String> compile(String pattern, boolean ignoreCase) {
-        if (pattern.length() > MAX_LENGTH || writtenOutLength(pattern) > MAX_WRITTEN_OUT) {
-            throw ErrorCode.TOO_COMPLEX.error("the regular expression is too large");
+    /**
+     * Tests whether any part of a text matches.
+     *
+     * @param room is first told how many bytes that takes, and throws if it may not
+     */
+    public static Predicate<String> compile(String pattern, boolean ignoreCase, LongConsumer room) {
+        long size = size(pattern);
+        room.accept(size * BYTES_PER_INSTRUCTION);
+        Effort.spend(size * BYTES_PER_INSTRUCTION);
+        Pattern compiled = parse(pattern, ignoreCase);
+        return text -> {
+            long mostSteps = size * text.length();
+            if (mostSteps > UNCOUNTED_STEPS) {
+                return compiled.matcher(new Counted(text, size)).find();
+            }
+            Effort.spend(mostSteps);
+            return compiled.matcher(text).find();
+        };
+    }
+
+    /** Raises the pattern's error, if that can be found in little memory. */
+    public static void check(String pattern, boolean ignoreCase) {
+        if (size(pattern) <= MAX_LENGTH) {
+            compile(pattern, ignoreCase, _ -> {});
         }
+    }
+
+    private static Pattern parse(String pattern, boolean ignoreCase) {
         // The C collation knows the case of ASCII letters only, and RE2 of all.
         if (READ_OTHERWISE
                         .matcher(ESCAPED_SIGN.matcher(pattern).replaceAll("_"))
@@ -39,20 +74,71 @@ public final class Regex {
             throw unsupported(pattern);
         }
         try {
-            Pattern compiled = Pattern.compile(pattern, Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
-            return text -> compiled.matcher(text).find();
+            return Pattern.compile(pattern, Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }
     }
 
-    /** It errs upwards, by taking all repetitions to be nested. */
-    private static double writtenOutLength(String pattern) {
-        double length = pattern.length();
-        for (var counts = COUNT.matcher(pattern); counts.find(); ) {
-            length *= Math.max(1, Double.parseDouble(counts.group(1)));
+    /** About how many instructions the pattern compiles to. */
+    private static long size(String pattern) {
+        if (pattern.length() > MAX_LENGTH) {
+            throw tooLarge();
+        } else if (pattern.indexOf('{') < 0) {
+            return pattern.length();
         }
-        return length;
+        Deque<Long> enclosing = new ArrayDeque<>();
+        long size = 0;
+        long lastItem = 0;
+        for (var item = ITEM.matcher(pattern); item.find(); ) {
+            if (item.group(1) != null) {
+                long times = Math.clamp((long) Double.parseDouble(item.group(1)), 1, MAX_WRITTEN_OUT);
+                // Each copy may be optional, which takes an instruction of its own.
+                size += times * (lastItem + 1) - lastItem;
+                lastItem = times * (lastItem + 1);
+            } else if (item.group().equals("(")) {
+                enclosing.push(size);
+                lastItem = 0;
+            } else if (item.group().equals(")") && !enclosing.isEmpty()) {
+                size += 2;
+                lastItem = size - enclosing.pop();
+            } else {
+                lastItem = "*+?".contains(item.group()) ? lastItem + 1 : 1;
+                size++;
+            }
+            if (size > MAX_WRITTEN_OUT) {
+                throw tooLarge();
+            }
+        }
+        return size;
+    }
+
+    /** A text that spends as it is read. The matcher may run every instruction for each character. */
+    private record Counted(String text, long size) implements CharSequence {
+        @Override
+        public char charAt(int index) {
+            Effort.spend(size);
+            return text.charAt(index);
+        }
+
+        @Override
+        public int length() {
+            return text.length();
+        }
+
+        @Override
+        public CharSequence subSequence(int start, int end) {
+            return text.subSequence(start, end);
+        }
+
+        @Override
+        public String toString() {
+            return text;
+        }
+    }
+
+    private static CutlineException tooLarge() {
+        return ErrorCode.TOO_COMPLEX.error("the regular expression is too large");
     }
 
     private static CutlineException unsupported(String pattern) {

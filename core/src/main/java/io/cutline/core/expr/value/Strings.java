@@ -1,6 +1,7 @@
 package io.cutline.core.expr.value;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.Effort;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -142,6 +143,7 @@ public final class Strings {
     public static String translate(String text, String from, String to) {
         StringBuilder result = new StringBuilder(text.length());
         text.codePoints().mapToObj(Character::toString).forEach(character -> {
+            Effort.spend(1L + from.length() + to.length());
             long position = position(from, character);
             result.append(position == 0 ? character : slice(to, position - 1, position));
         });
@@ -160,6 +162,7 @@ public final class Strings {
         }
         int begin = 0;
         for (long passed = 0; passed < index; passed++) {
+            Effort.spend(separator.length());
             begin = Needle.find(text, separator, begin) + separator.length();
         }
         return text.substring(begin, index == separators ? text.length() : Needle.find(text, separator, begin));
@@ -171,6 +174,7 @@ public final class Strings {
         for (int at = part.isEmpty() ? -1 : Needle.find(text, part, 0);
                 at >= 0;
                 at = Needle.find(text, part, at + part.length())) {
+            Effort.spend(part.length());
             count++;
         }
         return count;

@@ -27,6 +27,7 @@ public final class TextFormat {
 
     /** The text of a boxed value that is not null. Only a {@code timestamptz} depends on the zone. */
     public static String format(Type type, Object value, Zone zone) {
+        Values.spendOn(value);
         return switch (type) {
             case BOOLEAN -> (Boolean) value ? "t" : "f";
             case SMALLINT, INTEGER, BIGINT, TEXT, UNKNOWN -> value.toString();

@@ -1,5 +1,6 @@
 package io.cutline.core.expr.value;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.DoubleVector;
 import io.cutline.core.data.Interval;
 import io.cutline.core.data.LongVector;
@@ -17,6 +18,9 @@ import java.math.BigInteger;
  */
 public final class Values {
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
+
+    /** Work on a narrower value spends no {@link Effort}: a batch of such is soon over, and their loops are hot. */
+    static final int NARROW_WIDTH = 256;
 
     private Values() {}
 
@@ -36,7 +40,11 @@ public final class Values {
             case String text -> compareText(text, (String) right);
             case Long number -> number.compareTo((Long) right);
             case Double number -> compareDoubles(number, (Double) right);
-            case BigDecimal number -> number.compareTo((BigDecimal) right);
+            case BigDecimal number -> {
+                spendOn(number);
+                spendOn(right);
+                yield number.compareTo((BigDecimal) right);
+            }
             case Boolean flag -> flag.compareTo((Boolean) right);
             default -> span((Interval) left).compareTo(span((Interval) right));
         };
@@ -55,6 +63,7 @@ public final class Values {
 
     public static int compareText(String left, String right) {
         int shared = Math.min(left.length(), right.length());
+        spendIfWide(shared);
         for (int i = 0; i < shared; i++) {
             char a = left.charAt(i);
             char b = right.charAt(i);
@@ -73,18 +82,38 @@ public final class Values {
     /** Equality as GROUP BY has it: NULL equals NULL. */
     public static boolean equal(Vector left, int leftRow, Vector right, int rightRow) {
         if (left instanceof ObjectVector objects && objects.values()[leftRow] instanceof String text) {
-            return text.equals(((ObjectVector) right).values()[rightRow]);
+            return sameText(text, ((ObjectVector) right).values()[rightRow]);
         }
         boolean leftNull = left.isNull(leftRow);
         boolean rightNull = right.isNull(rightRow);
         return (leftNull || rightNull) ? leftNull == rightNull : compare(left, leftRow, right, rightRow) == 0;
     }
 
+    /** @param other text or null */
+    public static boolean sameText(String text, Object other) {
+        spendIfWide(text.length());
+        return text.equals(other);
+    }
+
+    /** Spends the {@link Effort} of one pass over a boxed value. */
+    public static void spendOn(Object value) {
+        spendIfWide(ObjectVector.widthOf(value));
+    }
+
+    private static void spendIfWide(long width) {
+        if (width > NARROW_WIDTH) {
+            Effort.spend(width);
+        }
+    }
+
     /** An object whose {@code equals} and {@code hashCode} are those of the boxed value in SQL. Null stays null. */
     public static Object key(Object value) {
         return switch (value) {
             case Double number -> number + 0.0;
-            case BigDecimal number -> number.stripTrailingZeros();
+            case BigDecimal number -> {
+                spendOn(number);
+                yield number.stripTrailingZeros();
+            }
             case Interval interval -> span(interval);
             case null, default -> value;
         };

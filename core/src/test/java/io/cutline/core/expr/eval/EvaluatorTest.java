@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +49,17 @@ class EvaluatorTest {
                         .column(0))
                 .extracting(column -> List.of(column.size(), column.get(0), column.get(1)))
                 .isEqualTo(List.of(2, 2L, 3L));
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anInListComputesItsValueOnceAndOnlyForTheRowsThatReachIt() {
+        Expr large = typing.operator(">", quotient, Typing.number("3"));
+        Expr nested = large;
+        for (int level = 0; level < 40; level++) {
+            nested = Exprs.call(Op.IN, Type.BOOLEAN, nested, Exprs.not(isZero), Exprs.not(isZero));
+        }
+        assertThat(values(Exprs.or(List.of(isZero, nested)))).isEqualTo(values(Exprs.or(List.of(isZero, large))));
     }
 
     @ParameterizedTest

@@ -25,6 +25,15 @@ class NeedleTest {
         }
     }
 
+    @Test
+    void aShortPartIsFoundWhereTwoStretchesMeet() {
+        for (int at = (1 << 16) - 5; at < (1 << 16) + 5; at++) {
+            String text = "x".repeat(at) + "abc" + "x".repeat(1 << 17);
+            assertThat(Needle.find(text, "abc", 0)).isEqualTo(at);
+            assertThat(Needle.find(text, "abc", at + 1)).isEqualTo(-1);
+        }
+    }
+
     /** With {@code indexOf} this takes hours. */
     @Test
     void aLongNearMissEverywhereIsOnePass() {

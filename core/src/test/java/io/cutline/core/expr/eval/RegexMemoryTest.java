@@ -1,0 +1,63 @@
+package io.cutline.core.expr.eval;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cutline.core.data.Batch;
+import io.cutline.core.data.Type;
+import io.cutline.core.data.Vector;
+import io.cutline.core.expr.Expr;
+import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
+import io.cutline.core.memory.MemoryAccount;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RegexMemoryTest {
+    /** A hundred thousand instructions, which take five megabytes and more. */
+    private static final String LARGE = "(" + "a".repeat(100) + "){1000}";
+
+    private static final Batch ROWS = new Batch(2, List.of(Vector.of(Type.TEXT, List.of("b", "ann@example.org"))));
+
+    private long usedBytes;
+    private long peakBytes;
+    private final MemoryAccount account = bytes -> {
+        usedBytes += bytes;
+        peakBytes = Math.max(peakBytes, usedBytes);
+    };
+
+    @Test
+    void patternsAreChargedOneAtATimeAndOnlyWhileTheyRun() {
+        assertThat(countMatches(LARGE)).isZero();
+        long ofOne = peakBytes;
+        assertThat(ofOne).isGreaterThan(5 << 20);
+
+        assertThat(countMatches(LARGE, LARGE, LARGE, "^b")).isEqualTo(1);
+        assertThat(peakBytes).isEqualTo(ofOne);
+        assertThat(usedBytes).isZero();
+    }
+
+    @Test
+    void aPatternThatDoesNotFitIsRefused() {
+        assertThatThrownBy(() -> anyOf(LARGE).filter(ROWS)).hasMessageContaining("needs more than");
+    }
+
+    @Test
+    void repetitionsMultiplyOnlyWhereTheyAreNested() {
+        assertThat(countMatches("[a-z]{1,100}@[a-z]{1,100}\\.[a-z]{2,10}")).isEqualTo(1);
+        assertThat(peakBytes).isLessThan(1 << 20);
+        assertThatThrownBy(() -> countMatches("((a{1000}){1000}){1000}")).hasMessageContaining("too large");
+    }
+
+    private int countMatches(String... patterns) {
+        return anyOf(patterns).filter(ROWS, new Scratch(account)).rows();
+    }
+
+    private static Evaluator anyOf(String... patterns) {
+        return Evaluator.compile(Exprs.or(Stream.of(patterns)
+                .map(pattern ->
+                        Exprs.compare(Op.REGEX, new Expr.Ref(0, Type.TEXT), new Expr.Literal(Type.TEXT, pattern)))
+                .toList()));
+    }
+}

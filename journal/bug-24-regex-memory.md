@@ -1,0 +1,14 @@
+# Regular expressions were compiled outside the memory pool
+
+**How it showed.** One `SELECT` of 3 KB, with thirty patterns, ended every node of a cluster.
+
+**Cause.** A counted repetition is written out, so a pattern within the limits can take 50 MB. Each was compiled with its expression, kept for as long, and charged to nothing.
+
+**Fix.** `RegexMatch` compiles a pattern when a batch reaches it, charges the query first, and drops it after the batch. So a thread holds one pattern at a time, however many
+the statement has. What does not fit gets 53200. The old estimate of a pattern's size took all repetitions to be nested, and would have charged ordinary patterns tens of megabytes, so
+it now follows the nesting. The limit on that size is unchanged.
+
+**Tests.** `RegexMemoryTest`. `one_regex_query_ends_every_node.py` says `ok`.
+
+**Cost.** A pattern is compiled once a batch and not once a scan; we did not time that. The charge is for the worst case, 200 bytes an instruction, so a pattern near the limit takes
+200 MB of `cutline.query_memory` for each thread that runs it, and on a heap of 1 GB it may be refused. An invalid pattern of over a thousand instructions now fails only when a row reaches it.
