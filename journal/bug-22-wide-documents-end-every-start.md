@@ -18,14 +18,16 @@ There are three kinds of turn, always taken in this order:
 2. to rewrite wide documents, since a tiny update can do that;
 3. to flush. Lucene's buffer is now twice a memtable's usual size, so a memtable of very many words becomes several segments.
 
+A merge takes a buffer as large as the widest document of each of its segments. It now reads only as many segments as fit in 64 MB, and takes a turn of a fourth kind.
+That was found by reading, and not staged.
+
 Once memtables hold a quarter more than their limit, every writer waits for its flush. Nothing on disk changed, and a replay takes the same turns.
 
 **The tests.** `FlushMemoryTest` and `GroupCopyTest.aWideEntryStaysInTheLogWhileAnotherGroupAppliesOne`. Each case failed with its part of the fix turned off.
-Both scripts say `ok`.
+Both scripts say `ok`. We also let the old build end a node in this way, and end it again at its next start. The new build started on that folder, with every acknowledged document.
 
-**The cost.** A node applies and flushes wide documents one at a time. One of 15 MB with 2.5 million words takes about 4 s of CPU to flush. On an overloaded
-machine most of the first script's writes then waited past their 20 s and got 503, which says that they may yet be applied. An entry of over 256 KB is
+**The cost.** A node applies and flushes wide documents one at a time. One of 15 MB with 2.5 million words takes about 4 s of CPU to flush. In one run on an overloaded
+machine, 15 of the first script's 16 writes waited past their 20 s and got 503, which says that they may yet be applied. In the next, all got 201. An entry of over 256 KB is
 read from the log a second time, and an update reads its old document twice. What that costs ordinary writes was not measured. No format or protocol changed.
 
-**What is left.** The lanes are bounded, but lie in the heap's slack and not in the pool. A merge takes a buffer as large as the widest document of each
-of its segments, and takes no turn. The leader admits wide writes by their bytes, not by how long its queue for turns is, so they get 503 where 429 would be kinder.
+**What is left.** The lanes are bounded, but lie in the heap's slack and not in the pool. The leader admits wide writes by their bytes, not by how long its queue for turns is, so they get 503 where 429 would be kinder.

@@ -45,6 +45,7 @@ public final class Segment extends Part {
 
     private final TermsEnum ids;
     private PostingsEnum idPostings;
+    private volatile int readBufferBytes = -1;
 
     public Segment(ColumnCache cache, int shard, MappingHistory history, SegmentReader reader) throws IOException {
         super(cache, shard, history);
@@ -66,6 +67,15 @@ public final class Segment extends Part {
     /** Rows and tombstones. */
     public int entries() {
         return reader.maxDoc();
+    }
+
+    /** What Lucene allocates to read any of its sources, which is the length of the widest. No other value is wider. */
+    public int readBufferBytes() throws IOException {
+        if (readBufferBytes < 0) {
+            BinaryDocValues sources = DocValues.getBinary(reader, SegmentLayout.SOURCE);
+            readBufferBytes = rows > 0 && sources.advanceExact(0) ? sources.binaryValue().bytes.length : 0;
+        }
+        return readBufferBytes;
     }
 
     /** The entries to keep once no reader can be below {@code floorSeqNo} and tombstones up to a time have expired. */

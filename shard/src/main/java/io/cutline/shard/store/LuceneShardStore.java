@@ -70,6 +70,7 @@ public final class LuceneShardStore implements ShardStore {
                 new MemtableMemory(limits),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),
+                new Turns(limits.pool()),
                 nanoTime,
                 background);
         this.projections = new Projections(

@@ -11,12 +11,18 @@ final class MergePlan {
     /** Bounds the time that one merge or one column build takes. */
     private static final int MAX_ENTRIES = 2_000_000;
 
+    /** A merge reads all its segments side by side. This is enough for the fewest that are merged, with the widest documents. */
+    static final long MAX_BUFFER_BYTES = 64 << 20;
+
     private static final int MIN_SEGMENTS = 4;
     private static final int LEAST_GARBAGE_PERCENT = 20;
     private static final int GARBAGE_PERCENT_SPREAD = 13;
 
-    /** @param needed the entries that a merge would keep */
-    record Size(int entries, int needed, boolean merging) {}
+    /**
+     * @param needed the entries that a merge would keep
+     * @param bufferBytes what it takes to read the segment
+     */
+    record Size(int entries, int needed, int bufferBytes, boolean merging) {}
 
     /** The segments from {@code from} up to {@code to}. */
     record Run(int from, int to) {}
@@ -39,9 +45,12 @@ final class MergePlan {
             }
             int to = from + 1;
             long newer = 0;
+            long bufferBytes = oldest.bufferBytes();
             while (to < segments.size()
                     && !segments.get(to).merging()
-                    && oldest.needed() + newer + segments.get(to).needed() <= MAX_ENTRIES) {
+                    && oldest.needed() + newer + segments.get(to).needed() <= MAX_ENTRIES
+                    && bufferBytes + segments.get(to).bufferBytes() <= MAX_BUFFER_BYTES) {
+                bufferBytes += segments.get(to).bufferBytes();
                 newer += segments.get(to++).needed();
             }
             // An entry is copied only when its segment at least doubles, so a logarithmic number of times.

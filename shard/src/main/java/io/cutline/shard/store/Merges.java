@@ -19,8 +19,11 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Has Lucene run a {@link MergePlan}, only when asked and on the thread that asks, leaving out what no reader needs. */
 final class Merges extends FilterMergePolicy {
-    /** For each segment by name, the entries to keep. */
-    private volatile Map<String, FixedBitSet> needed = Map.of();
+    /** @param needed the entries to keep */
+    record Served(FixedBitSet needed, int bufferBytes) {}
+
+    /** By name. */
+    private volatile Map<String, Served> served = Map.of();
 
     private final int garbagePercent;
 
@@ -30,8 +33,8 @@ final class Merges extends FilterMergePolicy {
     }
 
     /** Says what the next merge may leave out. Older word is still true, since garbage stays garbage. */
-    void keepOnly(Map<String, FixedBitSet> neededBySegment) {
-        needed = neededBySegment;
+    void keepOnly(Map<String, Served> bySegment) {
+        served = bySegment;
     }
 
     @Override
@@ -39,21 +42,28 @@ final class Merges extends FilterMergePolicy {
         if (trigger != MergeTrigger.EXPLICIT) {
             return null;
         }
-        Map<String, FixedBitSet> known = needed;
+        Map<String, Served> known = served;
         List<SegmentCommitInfo> segments = infos.asList();
         List<MergePlan.Size> sizes = new ArrayList<>();
         for (SegmentCommitInfo segment : segments) {
             // A segment that readers have yet to see is left alone.
-            FixedBitSet kept = known.get(segment.info.name);
+            Served kept = known.get(segment.info.name);
             boolean busy = kept == null || context.getMergingSegments().contains(segment);
-            sizes.add(new MergePlan.Size(segment.info.maxDoc(), busy ? 0 : kept.cardinality(), busy));
+            int entries = segment.info.maxDoc();
+            sizes.add(
+                    busy
+                            ? new MergePlan.Size(entries, 0, 0, true)
+                            : new MergePlan.Size(entries, kept.needed().cardinality(), kept.bufferBytes(), false));
         }
         MergeSpecification merges = new MergeSpecification();
         MergePlan.choose(sizes, garbagePercent)
                 .ifPresent(run -> merges.add(new OneMerge(segments.subList(run.from(), run.to())) {
                     @Override
                     public CodecReader wrapForMerge(CodecReader reader) {
-                        return new Needed(reader, known.get(((SegmentReader) reader).getSegmentName()));
+                        return new Needed(
+                                reader,
+                                known.get(((SegmentReader) reader).getSegmentName())
+                                        .needed());
                     }
                 }));
         return merges;

@@ -31,7 +31,6 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SnapshotDeletionPolicy;
 import org.apache.lucene.store.AlreadyClosedException;
-import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +43,7 @@ final class SegmentWriter implements Closeable {
     private final ShardStore.Settings settings;
     private final ColumnCache cache;
     private final Turns flushes;
+    private final Turns mergeTurns;
     private final long bufferBytes;
     private final Merges merges;
     private final Merges.OnCaller scheduler = new Merges.OnCaller();
@@ -60,6 +60,7 @@ final class SegmentWriter implements Closeable {
         this.settings = settings;
         cache = workshop.cache();
         flushes = workshop.flushes();
+        mergeTurns = workshop.merges();
         bufferBytes = workshop.limits().bufferBytes();
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
@@ -140,13 +141,20 @@ final class SegmentWriter implements Closeable {
 
     /** Runs one merge among these segments if one is due, and says whether one has finished. See {@link Segment#needed}. */
     boolean merge(List<Segment> served, long floorSeqNo, long expiredThroughMillis) throws IOException {
-        Map<String, FixedBitSet> needed = new HashMap<>();
+        Map<String, Merges.Served> known = new HashMap<>();
+        long readBytes = 0;
         for (Segment segment : served) {
-            needed.put(segment.name(), segment.needed(floorSeqNo, expiredThroughMillis));
+            known.put(
+                    segment.name(),
+                    new Merges.Served(segment.needed(floorSeqNo, expiredThroughMillis), segment.readBufferBytes()));
+            readBytes += segment.readBufferBytes();
         }
-        merges.keepOnly(needed);
+        merges.keepOnly(known);
         long before = scheduler.finished();
-        writer.maybeMerge();
+        // Before Lucene has chosen a merge, since it could not close while that waited.
+        try (Turns.Turn _ = mergeTurns.take(Math.min(readBytes, MergePlan.MAX_BUFFER_BYTES))) {
+            writer.maybeMerge();
+        }
         return scheduler.finished() > before;
     }
 

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
  *
  * @param rewrites for the documents that updates rewrite. Its holder may wait for a turn to flush
  * @param flushes for Lucene's buffers. Its holder waits for nothing
+ * @param merges for the buffers by which a merge reads its segments
  */
 record SharedResources(
         Limits limits,
@@ -16,5 +17,6 @@ record SharedResources(
         MemtableMemory memtables,
         Turns rewrites,
         Turns flushes,
+        Turns merges,
         LongSupplier nanoTime,
         Background background) {}

@@ -61,10 +61,7 @@ class FlushMemoryTest {
             apply(shard, words("d" + version % 3, version, 15_000));
         }
         apply(shard, new Write.Delete("d0", Optional.empty()));
-        shard.commit();
-        try (Shard.CommitFiles commit = shard.pinCommit()) {
-            assertThat(commit.names()).filteredOn(name -> name.endsWith(".cfs")).hasSizeGreaterThan(1);
-        }
+        assertThat(segmentsAfterCommit(shard)).isGreaterThan(1);
         shard.close();
 
         Shard reopened = OneShard.open(store, folder);
@@ -108,6 +105,22 @@ class FlushMemoryTest {
 
         finish();
         assertThat(shards).map(Shard::maxSeqNo).containsOnly(1L);
+    }
+
+    @Test
+    void aMergeReadsOnlySoManySegmentsWithWideDocumentsAndIsCharged() throws Exception {
+        Shard shard = OneShard.open(store, folder);
+        byte[] source = ("{\"pad\":\"" + "x".repeat(15 << 20) + "\"}").getBytes(StandardCharsets.UTF_8);
+        for (int segment = 0; segment < 6; segment++) {
+            apply(shard, new Write.Index("d" + segment, source, Optional.empty()));
+        }
+        diskWorks = new CompletableFuture<>();
+
+        runUntilItWaits(background::runAll);
+        assertThat(wide.usedBytes()).isPositive();
+        finish();
+
+        assertThat(segmentsAfterCommit(shard)).isEqualTo(3);
     }
 
     @Test
@@ -160,6 +173,13 @@ class FlushMemoryTest {
             task.get();
         }
         assertThat(wide.usedBytes()).isZero();
+    }
+
+    private static long segmentsAfterCommit(Shard shard) throws IOException {
+        shard.commit();
+        try (Shard.CommitFiles commit = shard.pinCommit()) {
+            return commit.names().stream().filter(name -> name.endsWith(".cfs")).count();
+        }
     }
 
     private static void apply(Shard shard, Write write) throws IOException {
