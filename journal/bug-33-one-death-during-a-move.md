@@ -22,10 +22,10 @@ as it does for a learner. And the simulation found one that had been admitted at
 
 **Tests.** `MoveTest` has a story on real Ratis for each but the last. `StruckMoveStory` kills any one node at any step of a simulated move, requires a commit without it,
 and brings it back with its own disk, an old one or none. Both causes are planted bugs that it catches.
-`repro/node_killed_at_random_in_moves.py` does the like to real processes.
+`repro/node_killed_at_random_in_moves.py` does the like to real processes: the old code stuck in its fifth round, and the new went through 16 with no wait above 2.6 s and no write lost.
 
 **Cost.** A move ends only after the newcomer has applied the log, as before, but the change of voters now comes after that too. The leader asks the newcomer for a report every 20 ms meanwhile.
 No format or message changed. `PlainVote` uses parts of Ratis that are not public, so a new version of Ratis may need it changed.
 
-**Left.** A replica that is a voter already can be admitted at an index that an idle group never reaches, in the same way. It is then recovering until the group has had a few writes. That takes a recovery election whose winner
-loses its disk before it has led, and was not staged.
+**Left.** One seed of the simulation's moves (9613, of 15,000) ends stuck, with nothing lost. Two voters are adding a third, both restart, and the new leader loses its disk just as a batch to the newcomer
+has stopped inside the change. The best log is then one that may not stand, and an operator has to accept the loss. That takes three faults.

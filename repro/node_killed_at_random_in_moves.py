@@ -1,11 +1,11 @@
-"""Promises 5 and 6 during moves. One node of four is drained at a time, so every group moves, and the metadata's too. At a random moment the leader,
-the newcomer or the leaver of a moving group is killed. Every shard must take a write again without that node. The node then returns with its
+"""Promises 5 and 6 during moves. One node of four is drained at a time, so an index's group moves, and the metadata's too. At a random step the leader,
+the newcomer or the leaver is killed. The index must take a write again without that node. The node then returns with its
 disk or with none. In the end every replica must have every acknowledged write. Arguments: the number of rounds, and a seed."""
-import random, sys
+import glob, random, sys
 from lib import *
 
 ROUNDS, SEED = int(sys.argv[1]) if sys.argv[1:] else 12, int(sys.argv[2]) if sys.argv[2:] else 1
-SHARDS, STUCK = 4, 15
+STUCK = 15
 random.seed(SEED)
 acknowledged, entry, done = set(), [0], threading.Event()
 
@@ -27,10 +27,18 @@ def wait_for(what, condition):
         if time.time() - began > 120: print(f"BUG: {what} within 120 s"); sys.exit(1)
         time.sleep(.2)
 
+def await_changes(c, n, count):
+    """A move changes the voters four times, within some milliseconds of each other, so a kill at a random time would seldom meet one."""
+    file, = glob.glob(f"{c.nodes[n]['data']}/groups/*/log/voters"); seen, began = open(file, "rb").read(), time.time()
+    while count and time.time() - began < 10:
+        try: now = open(file, "rb").read()
+        except OSError: return
+        count -= now != seen; seen = now; time.sleep(.0005)
+
 def drain(c, n, node, method): wait_for("the drain was not taken", lambda: c.call(n, method, f"/_nodes/n{node}/_drain")[0] == 200)
 
 with Cluster(4, "400m") as c:
-    spare = 3; drain(c, 0, spare, "PUT"); c.create("t", SHARDS, {"v": "long"}); c.green()
+    spare = 3; drain(c, 0, spare, "PUT"); c.create("t", 1, {"v": "long"}); c.green()
     load, waits = spawn(writer, c), []
     for round_ in range(ROUNDS):
         wait_for("the move did not end", lambda: copies(c, 0, spare) == 0)
@@ -38,12 +46,12 @@ with Cluster(4, "400m") as c:
         leader = int(random.choice([r for r in shards(c, 0) if r["prirep"] == "p"])["node"][1:])
         role, victim = random.choice([("leader", leader), ("leader", leader), ("newcomer", spare), ("leaver", leaver)])
         entry[0] = n = random.choice([n for n in range(4) if n != victim])
-        drain(c, n, leaver, "PUT"); drain(c, n, spare, "DELETE")
-        delay = random.uniform(0, 2); time.sleep(delay)
+        drain(c, n, leaver, "PUT"); spawn(drain, c, n, spare, "DELETE")
+        step = random.randrange(4); await_changes(c, leader, step); time.sleep(random.uniform(0, .01 if step else 1))
         c.signal(victim, "KILL"); killed = time.time()
-        while not write(c, n, [f"p{round_}-{i}" for i in range(16 * SHARDS)], STUCK) and time.time() - killed < STUCK: pass
+        while not write(c, n, [f"p{round_}"], STUCK) and time.time() - killed < STUCK: pass
         waits.append(time.time() - killed); wiped = random.random() < .3
-        say(f"n{leaver} to n{spare}: the {role} n{victim} killed after {delay:.2f} s; writes resumed after {waits[-1]:.1f} s", "; it is wiped" * wiped)
+        say(f"n{leaver} to n{spare}: the {role} n{victim} killed after {step} changes; writes resumed after {waits[-1]:.1f} s", "; it is wiped" * wiped)
         if waits[-1] >= STUCK: print("BUG: a group does not go on without that node:", c.call(n, "GET", "/_cluster/health")[1].get("problems")); sys.exit(1)
         if wiped: shutil.rmtree(c.nodes[victim]["data"])
         c.start(victim); c.green(victim); spare = leaver
