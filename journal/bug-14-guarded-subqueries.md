@@ -21,7 +21,8 @@ that Cutline gives rows. `PartitionedJoinTest.aJoinBehindAShutGateIsNotRun` cove
 
 **Cost.** A guarded subquery that can fail reads the outer rows once more, up to the first that reaches it. A condition that can fail no longer
 enters a scan below a semi join, an anti join or a join with a `DISTINCT`. A join on an `OR` that has a narrowing cast is no longer split into hash
-joins, as one with a division never was. None of this was timed. No format or protocol changed.
+joins, as one with a division never was. Only one extreme was timed: a `WHERE` of 250 uncorrelated subqueries that divide took 12 s over three rows, and
+0.2 s before; with 90 it took 0.7 s, and 0.35 s before. No format or protocol changed.
 
 **Left,** by reading. The outcome is an error, never other rows.
 
@@ -29,4 +30,6 @@ joins, as one with a division never was. None of this was timed. No format or pr
   equality, as in `w.id = t.id AND w.s::int = t.n`.
 - A `WITH` query that [must be run once](bug-09-copies-that-disagree.md) and reads an outer row runs for all those rows, even if it is used only
   under a guard.
+- In one `WHERE`, only the first 50 conditions that hold subqueries guard those after them. With no bound, a chain of 250 overflowed the
+  engine's stack, which `aLongChainOfGuardsFitsOnTheStack` now checks.
 - Overflow is guarded only in a join's keys and conditions.

@@ -3,6 +3,8 @@ package io.cutline.acceptance.sql;
 import io.cutline.acceptance.sql.Comparison.Verdict;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -88,6 +90,17 @@ class GuardedSubqueriesTest {
                         result.postgres() instanceof Answer.Rows || result.cutline() instanceof Answer.Failure)
                 .toList();
         new Report("guarded subqueries", judged).expect(Verdict.WRONG, 0).expect(Verdict.SAME_ROWS, judged.size());
+    }
+
+    @Test
+    void aLongChainOfGuardsFitsOnTheStack(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        String chain = IntStream.range(0, 250)
+                .mapToObj(i -> "id > (SELECT min(" + -i + " / v) FROM u)")
+                .collect(Collectors.joining(" AND "));
+
+        new Report("a chain of guards", twins.compare(List.of(Query.of("SELECT id FROM t WHERE " + chain))))
+                .expect(Verdict.SAME_ROWS, 1);
     }
 
     private static Stream<String> statements(String guard, List<String> risks) {

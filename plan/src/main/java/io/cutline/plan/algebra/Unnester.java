@@ -20,15 +20,11 @@ public final class Unnester {
     private static final AggregateCall COUNT_ROWS =
             new AggregateCall(AggregateCall.Kind.COUNT, Type.BIGINT, List.of(), false, -1);
 
+    /** A subquery's outer rows hold those that guard it, and the engine runs such a chain on its stack. */
+    private static final int MOST_GUARDING_CONJUNCTS = 50;
+
     /** The values of a subquery, which are right for the rows that pass the guards. A scalar one has one for each column. */
     private record Joined(Subquery subquery, Guards guards, List<Expr> values) {}
-
-    /** Where the earlier conditions of an AND have dropped rows, which must not reach the subqueries that follow. */
-    private enum Narrowing {
-        NONE,
-        IN_BASE,
-        SINCE_BASE
-    }
 
     private final Workspace workspace;
     private final Node base;
@@ -39,7 +35,8 @@ public final class Unnester {
 
     private Node node;
 
-    private Narrowing narrowing = Narrowing.NONE;
+    /** What the earlier conditions of an AND have left, if there are any. No other row may make a subquery fail. */
+    private Optional<Node> passed = Optional.empty();
 
     public Unnester(Workspace workspace, Node rows) {
         this.workspace = workspace;
@@ -52,10 +49,12 @@ public final class Unnester {
         List<Expr> conjuncts = Exprs.conjuncts(condition);
         List<Expr> plain = Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct));
         Unnester unnester = new Unnester(workspace, rows.where(plain));
-        unnester.narrowing = plain.isEmpty() ? Narrowing.NONE : Narrowing.IN_BASE;
-        for (Expr conjunct : Lists.filter(conjuncts, workspace::hasSubquery)) {
-            unnester.keepIf(conjunct, true);
-            unnester.narrowing = Narrowing.SINCE_BASE;
+        List<Expr> nested = Lists.filter(conjuncts, workspace::hasSubquery);
+        for (int i = 0; i < nested.size(); i++) {
+            if (i + plain.size() > 0 && i <= MOST_GUARDING_CONJUNCTS) {
+                unnester.passed = Optional.of(unnester.node);
+            }
+            unnester.keepIf(nested.get(i), true);
         }
         return unnester.node;
     }
@@ -248,7 +247,7 @@ public final class Unnester {
     }
 
     private Node gated(Node rows) {
-        boolean guarded = !guards.isEmpty() || narrowing != Narrowing.NONE;
+        boolean guarded = !guards.isEmpty() || passed.isPresent();
         return guarded && workspace.isFragile(rows)
                 ? guards.gate(workspace, rows, outerRows(new BitSet(), guards, true))
                 : rows;
@@ -274,10 +273,9 @@ public final class Unnester {
     private Node outerRows(BitSet needed, Guards applied, boolean fragile) {
         BitSet gained = gained();
         boolean baseWillDo = !gained.intersects(needed)
-                && !(fragile && narrowing == Narrowing.SINCE_BASE)
                 && applied.conditions().stream()
                         .noneMatch(guard -> Terms.reads(guard, gained) || Terms.isFragile(guard));
-        return baseWillDo ? base : node;
+        return baseWillDo ? passed.filter(_ -> fragile).orElse(base) : node;
     }
 
     private BitSet gained() {
