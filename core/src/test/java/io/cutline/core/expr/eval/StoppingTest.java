@@ -30,6 +30,7 @@ class StoppingTest {
     private static final Expr LONG_TEXT = text("x".repeat(1_500_000));
     private static final BigDecimal HUGE = new BigDecimal("1e20000").setScale(0);
 
+    @SuppressWarnings("ReturnValueIgnored") // Only the work counts.
     static Stream<Named<Runnable>> longWork() {
         Expr negative = Exprs.compare(Op.LT, new Expr.Ref(0, Type.BIGINT), new Expr.Literal(Type.BIGINT, 0L));
         Expr power = Exprs.call(Op.POWER, Type.NUMERIC, numeric("1.5e-900"), numeric("0.5"));
