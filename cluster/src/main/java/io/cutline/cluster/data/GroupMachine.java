@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
@@ -63,9 +64,31 @@ final class GroupMachine implements Machine, AutoCloseable {
             // A crash cut an install short between its two moves.
             Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
         }
-        IOUtils.rm(replaced, scratch);
+        IOUtils.rm(scratch);
         Files.createDirectories(scratch);
-        load();
+        loadOrGoBack();
+    }
+
+    /** What a snapshot replaced goes only once the snapshot has opened, and so has been checked. Its sender may have rotted. */
+    private void loadOrGoBack() throws IOException {
+        try {
+            load();
+        } catch (CorruptReplicaException e) {
+            if (!Files.exists(replaced)) {
+                throw e;
+            }
+            Files.move(current, scratch.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(replaced, current, StandardCopyOption.ATOMIC_MOVE);
+            // Without its cause, which would have this replica taken for the damaged one.
+            throw new IOException("the leader sent a damaged snapshot, which was dropped: " + e.getMessage());
+        }
+        if (Files.exists(replaced)) {
+            // Moved first, so that a crash leaves no half of it to go back to.
+            Path doomed = scratch.resolve(UUID.randomUUID().toString());
+            Files.move(replaced, doomed, StandardCopyOption.ATOMIC_MOVE);
+            IOUtils.fsync(folder, true);
+            IOUtils.rm(doomed);
+        }
     }
 
     private synchronized void load() throws IOException {
@@ -180,8 +203,7 @@ final class GroupMachine implements Machine, AutoCloseable {
         Files.move(current, replaced, StandardCopyOption.ATOMIC_MOVE);
         Files.move(snapshot, current, StandardCopyOption.ATOMIC_MOVE);
         IOUtils.fsync(folder, true);
-        IOUtils.rm(replaced);
-        load();
+        loadOrGoBack();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;
@@ -24,6 +25,7 @@ import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -172,6 +174,31 @@ class GroupCopyTest {
                     .join();
         }
         assertThat(machine.mapping().fields()).containsExactly(number, a, b);
+    }
+
+    @Test
+    void aSnapshotFromARottenDiskDoesNotReplaceASoundState(@TempDir Path incoming) throws IOException {
+        apply(0, NUMBERED, put("{\"n\": 1}"));
+        machine.checkpoint(() -> {});
+        Path received = incoming.resolve("snapshot");
+        try (Machine.Snapshot snapshot = machine.snapshot()) {
+            for (Map.Entry<String, Path> file : snapshot.files().entrySet()) {
+                byte[] bytes = Files.readAllBytes(file.getValue());
+                if (file.getKey().endsWith(".cfs")) {
+                    bytes[bytes.length / 2] ^= 1;
+                }
+                Files.createDirectories(received.resolve(file.getKey()).getParent());
+                Files.write(received.resolve(file.getKey()), bytes);
+            }
+        }
+
+        // Not as damage, for which the replica would be given up.
+        assertThatThrownBy(() -> machine.install(received))
+                .isExactlyInstanceOf(IOException.class)
+                .hasNoCause();
+        machine.close();
+        open();
+        assertThat(machine.files().shard(0).count()).isEqualTo(1);
     }
 
     private final class RefusingOnce implements LeaderLog {
