@@ -12,11 +12,15 @@ them wins, so a learner that has the writes saves them. The metadata has the sam
 Two *old* disks look intact, and the group goes on. A learner whose committed entries the leader contradicts now closes, marks its folder, and keeps it. Health is yellow and
 names it, until `accept-data-loss` raises the epoch. It goes by its [commit mark](bug-05-flaw-in-the-last-log-file.md), so it also notices after a restart.
 
+Staging this showed that the voters then go through the same terms again. A learner that had restarted took the new entries for its own, and went on with other rows
+than the voters had. So it now also compares who wrote an entry, which is random for each run of Ratis (`CommittedEntries`).
+
 **Tests.** In `LearnersTest`, `aGroupThatLostTwoDisksWaitsForTheOperatorAndGoesOnFromItsLearners`, which ends with every write, and
-`aLearnerKeepsWritesWhichTheVotersLostUntilTheLossIsAccepted`.
+`aLearnerKeepsWritesWhichTheVotersLostUntilTheLossIsAccepted`. In `LearnerTest`, `aLearnerNoticesThatItsEntriesWereWrittenAgainInTheSameTerm`.
 
 **Cost.** Availability: a group that has lost two disks needs an operator, even if the third had everything. The planted bug `trust-any-disk` now takes this rule out too, or its
-stale replica would have nobody to vote with.
+stale replica would have nobody to vote with. Appends to a learner have one more field, which older builds skip.
 
-**Left.** Old disks leave no trace among the voters, so without learners only the cuts can notice that loss. While a group moves, an intact replica that has already
+**Left.** Old disks leave no trace among the voters, so without learners only the cuts can notice that loss. A learner cannot compare entries that it or the leader has dropped
+from its log, and one that is sent a snapshot takes it. While a group moves, an intact replica that has already
 left the voters is still counted.

@@ -15,7 +15,13 @@ final class Calls {
     public record Encoded(
             UUID group, byte[] message, @Added(tag = 0) Optional<Long> incumbent) {}
 
-    public record Append(UUID group, long term, RecoveryGate.Pass pass, byte[] message) {}
+    /** @param previousWriter while a learner's place is being sought, the {@link CommittedEntries#writerOf} the entry before these */
+    public record Append(
+            UUID group,
+            long term,
+            RecoveryGate.Pass pass,
+            byte[] message,
+            @Added(tag = 0, skippable = true) Optional<UUID> previousWriter) {}
 
     public sealed interface AppendReply {
         @Tag(0)

@@ -39,7 +39,7 @@ final class Inbox {
         return handle(() -> {
             AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(append.message());
             // Before the gate, which would trust a learner that has applied far enough, whatever it applied.
-            if (run.get().isContradictedBy(request)) {
+            if (run.get().isContradictedBy(request, append.previousWriter())) {
                 throw new LostEntriesException();
             }
             Optional<RecoveryGate.Refusal> refusal = gate.admit(append.term(), append.pass());

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -202,17 +203,15 @@ final class RatisRun implements AutoCloseable {
     }
 
     /**
-     * Whether this is no voter, and the leader's log has another entry where this one has a committed one.
-     * That takes a loss of committed entries, as
-     * when two voters lose their disks at once.
+     * Whether this is no voter, and the leader's log has another entry where this one has a committed one. That takes a loss of
+     * committed entries, as when two voters return with old disks.
      */
-    boolean isContradictedBy(AppendEntriesRequestProto append) {
+    boolean isContradictedBy(AppendEntriesRequestProto append, Optional<UUID> previousWriter) throws IOException {
+        long committed = Math.max(commitIndex(), wiring.folder().commitMark().index());
         return append.getLeaderTerm() >= term()
-                && append.hasPreviousLog()
-                && append.getPreviousLog().getIndex()
-                        <= Math.max(commitIndex(), wiring.folder().commitMark().index())
-                && append.getPreviousLog().getTerm() > last().term()
-                && !voters().all().contains(wiring.transport().self());
+                && !voters().all().contains(wiring.transport().self())
+                && isAlive()
+                && new CommittedEntries(log(), committed, last().term()).areContradictedBy(append, previousWriter);
     }
 
     /** Drops the files that neither the machine nor a follower that is catching up still needs, but for some spares. */

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -316,12 +317,19 @@ final class Replicator extends LogAppenderBase {
                 && isInTouch(wiring.settings().longestElectionTimeout().multipliedBy(2));
     }
 
+    private Optional<UUID> unmatchedWriter(Optional<TermIndex> previous) throws IOException {
+        return feedsLearner() && previous.isPresent() && previous.get().getIndex() > matchIndex()
+                ? CommittedEntries.writerOf(getRaftLog().get(previous.get().getIndex()))
+                : Optional.empty();
+    }
+
     private CompletableFuture<Calls.AppendReply> send(
             Rpc<Calls.Append, Calls.AppendReply> rpc,
             Optional<TermIndex> previous,
             List<LogEntryProto> entries,
             long commit,
-            Duration timeout) {
+            Duration timeout)
+            throws IOException {
         AppendEntriesRequestProto request =
                 getLeaderState().newAppendEntriesRequestProto(follower, entries, previous.orElse(null), 0).toBuilder()
                         .setLeaderCommit(commit)
@@ -331,8 +339,12 @@ final class Replicator extends LogAppenderBase {
             throw ErrorCode.UNAVAILABLE.error("this replica may not lead in term ", term);
         }
         follower.updateLastRpcSendTime(entries.isEmpty());
-        Calls.Append append =
-                new Calls.Append(wiring.group(), term, wiring.admissions().pass(node, term), request.toByteArray());
+        Calls.Append append = new Calls.Append(
+                wiring.group(),
+                term,
+                wiring.admissions().pass(node, term),
+                request.toByteArray(),
+                unmatchedWriter(previous));
         return wiring.transport().call(node, rpc, append, timeout).thenApply(reply -> {
             if (!(reply instanceof Calls.AppendReply.Refused)) {
                 contactNanos = System.nanoTime();

@@ -1,8 +1,8 @@
 package io.cutline.cluster.data;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.Machine;

@@ -1,5 +1,6 @@
 package io.cutline.cluster.raft;
 
+import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters a, b and c, and learners x and y, on real Ratis. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -39,6 +42,33 @@ class LearnerTest {
             group.stop(group.leader().self());
             group.assertWhole();
             assertThat(group.leader().replica.status().members()).containsExactly("a", "b", "c");
+        }
+    }
+
+    /** Voters that go back to old disks go through the same terms again, so terms and indices alone show nothing. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void aLearnerNoticesThatItsEntriesWereWrittenAgainInTheSameTerm(int writesSince) throws IOException {
+        List<String> voters = List.of("a", "b", "c");
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            group.stop("a", "b", "c");
+            for (String voter : voters) {
+                group.backUp(voter);
+            }
+            start(group, "a", "b", "c", "x");
+            group.write(10, 10);
+            group.assertWhole();
+            group.stop("a", "b", "c", "x");
+            for (String voter : voters) {
+                group.restore(voter);
+            }
+            start(group, "a", "b", "c");
+            group.write(writesSince, 10);
+
+            start(group, "x");
+            eventually().until(() -> !group.node("x").failures.isEmpty());
+            assertThat(group.node("x").failures).singleElement().isInstanceOf(LostEntriesException.class);
         }
     }
 

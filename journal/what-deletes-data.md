@@ -1,0 +1,29 @@
+# What deletes data
+
+Nothing may delete or truncate what may be the only copy of a confirmed write, and no loss may be silent. We searched the product for every deletion, move and
+truncation of a file, and held each against that rule. This was reading, except where an entry is linked.
+
+| where | what goes | why it may |
+| --- | --- | --- |
+| `LogFolder.trimTail` | the end of the last log file | It lies past the commit mark, and a copy is kept. [It failed](bug-05-flaw-in-the-last-log-file.md). |
+| `LogFolder.prepare` | a log that a snapshot has overtaken | The state is durable, and reaches the commit mark. [It failed](bug-05-flaw-in-the-last-log-file.md) when a flaw had first cut the log short of the state. |
+| `LogFolder.mendVote`, `restoreConfiguration` | Ratis's two small files | They hold no write, and are made afresh. |
+| `RatisRun.truncate` | old log files | Only those before the checkpoint, which is written after every shard's commit. |
+| Ratis, on a follower | entries that the leader contradicts | On a voter they were never committed. A learner's were, and it now refuses. [It failed](bug-08a-two-lost-disks.md). |
+| `GroupMachine.install` | the state before a snapshot | The snapshot is later, and has been opened. [It failed](bug-new-rotten-snapshot.md). |
+| `MetadataMachine.install` | the same | The snapshot's checksum is verified first. |
+| `ManagedReplica.prepare` | a damaged or outdated replica, to `damaged/` | The peers are sure to have every write. [It failed](bug-01-full-disks.md). What a rescue made outdated, an operator gave up. |
+| `ManagedReplica.tend` | `damaged/` | Its successor has caught up with those peers. |
+| `ReplicaFolder.setAside` | a second damaged replica, when one is aside | The same check has just passed again. |
+| `ManagedReplica.discard` | a replica that the metadata does not list | The index was deleted, the move has settled on replicas that had caught up, or an operator gave it up. [It failed](bug-new-forgotten-replicas.md) after a loss of metadata. |
+| Lucene | old commits and merged segments | A later commit holds them. Segments without a commit are damage, and no writer is opened on them. |
+| `DataFolder`, `SnapshotReceiver`, `SpillFolder`, `WarmUp`, pins and scratch | trash, half a snapshot, temporary files | None is the copy of record of anything. |
+| `BackupWriter` | an unfinished backup | It was never reported as made. |
+
+## What the rule still rests on
+
+An old disk looks intact. So a damaged replica gives way to two intact voters even if one is old and the other lagged, and its files then go. That takes two bad disks.
+
+A replica whose whole log folder vanishes before its first checkpoint is taken for an old disk too.
+
+`accept-data-loss` on an only replica that is damaged starts the group empty, and deletes that replica, however small the damage. Copy its folder first.
