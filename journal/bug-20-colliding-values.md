@@ -21,4 +21,6 @@ The script says `ok`.
 **The cost.** A text key is hashed each time that it is looked up, where a string used to remember its hash code. That was not measured. No
 format or protocol changed.
 
-**What is left.** Lucene's own table of terms, during a flush, is not ours to seed otherwise. We did not try to make it collide.
+**What is left.** Lucene's own table of ids and keywords, during a flush, uses that same MurmurHash. On its own, outside a node, 32,768 colliding byte strings took it 5 s, against
+15 ms for others. They were not valid UTF-8, as a client's would have to be, so this has not been shown on a node. One memtable bounds the time, but other flushes may wait
+for it. A fix could end a segment early once many of its values share a hash.

@@ -31,6 +31,9 @@ early, as Ratis itself does after a snapshot. Ratis has no setting for either, s
 The cost falls only on a node that is over the budget. Its log files are smaller, so the eight spare ones cover a shorter absence, and a follower that
 lags is fed from disk. No format or protocol changed.
 
+All three scripts say `ok`. With the logs' budget set to nothing, so that files were closed several times a second, the fault check found no violation
+in one untimed run of five faults.
+
 ## What is left
 
 The two budgets are bounded, but lie in the heap's slack. Each group still has its own threads, a direct buffer of 256 KB, and Ratis's index of its log, so an index
