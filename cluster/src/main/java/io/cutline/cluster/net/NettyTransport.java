@@ -18,6 +18,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -42,6 +43,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private final String self;
     private final Optional<PeerTls> tls;
+    private final HostNames hosts;
     private final Services services = new Services();
     private final Map<Rpc.Lane, EventLoopGroup> threads = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, String> addresses = new ConcurrentHashMap<>();
@@ -61,6 +63,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
     }
 
     public NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls) throws IOException {
+        this(self, bind, tls, InetAddress::getByName);
+    }
+
+    NettyTransport(String self, InetSocketAddress bind, Optional<PeerTls> tls, HostNames.Resolver resolver)
+            throws IOException {
+        this.hosts = new HostNames(resolver);
         this.tls = tls;
         this.self = self;
         int busyLaneThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 3);
@@ -167,13 +175,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     private Outbound connect(Route route) {
         int colon = route.address().lastIndexOf(':');
-        InetSocketAddress address = InetSocketAddress.createUnresolved(
-                route.address().substring(0, colon),
-                Integer.parseInt(route.address().substring(colon + 1)));
+        int port = Integer.parseInt(route.address().substring(colon + 1));
         Frame.Hello hello = new Frame.Hello(Frame.WIRE_VERSION, self, route.node(), route.lane());
         Outbound connection = new Outbound(
                 route.node().orElse(route.address()), threads.get(route.lane()).next(), hello);
-        connection.connect(address, tls);
+        connection.connect(
+                hosts.lookUp(route.address().substring(0, colon)).thenApply(host -> new InetSocketAddress(host, port)),
+                tls);
         return connection;
     }
 

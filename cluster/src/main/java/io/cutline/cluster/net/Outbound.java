@@ -1,5 +1,6 @@
 package io.cutline.cluster.net;
 
+import com.google.common.base.Throwables;
 import io.cutline.cluster.net.OpenCalls.Call;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
@@ -21,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -58,31 +60,42 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         calls = new OpenCalls(peer, thread);
     }
 
-    void connect(InetSocketAddress address, Optional<PeerTls> tls) {
-        thread.execute(() -> {
-            scheduleCheck();
-            ChannelFuture connecting = new Bootstrap()
-                    .group(thread)
-                    .channel(NioSocketChannel.class)
-                    .option(ChannelOption.TCP_NODELAY, true)
-                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1500)
-                    .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT)
-                    .handler(new ChannelInitializer<>() {
-                        @Override
-                        protected void initChannel(Channel created) {
-                            tls.ifPresent(peers -> peers.callOn(created));
-                            created.pipeline().addLast(Frame.splitter(Frame.MAX_BYTES), Outbound.this);
-                        }
-                    })
-                    .connect(address);
-            channel = connecting.channel();
-            connecting.addListener(_ -> {
-                if (connecting.isSuccess()) {
-                    channel.writeAndFlush(hello.encode());
-                } else {
-                    close(String.valueOf(connecting.cause().getMessage()));
-                }
-            });
+    /** The wait for the address counts as the peer's silence. */
+    void connect(CompletableFuture<InetSocketAddress> address, Optional<PeerTls> tls) {
+        thread.execute(this::scheduleCheck);
+        address.whenCompleteAsync(
+                (found, failure) -> {
+                    if (failure != null) {
+                        close(String.valueOf(Throwables.getRootCause(failure).getMessage()));
+                    } else if (!isClosed()) {
+                        open(found, tls);
+                    }
+                },
+                thread);
+    }
+
+    private void open(InetSocketAddress address, Optional<PeerTls> tls) {
+        ChannelFuture connecting = new Bootstrap()
+                .group(thread)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1500)
+                .option(ChannelOption.WRITE_BUFFER_WATER_MARK, MAX_UNSENT)
+                .handler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel created) {
+                        tls.ifPresent(peers -> peers.callOn(created));
+                        created.pipeline().addLast(Frame.splitter(Frame.MAX_BYTES), Outbound.this);
+                    }
+                })
+                .connect(address);
+        channel = connecting.channel();
+        connecting.addListener(_ -> {
+            if (connecting.isSuccess()) {
+                channel.writeAndFlush(hello.encode());
+            } else {
+                close(String.valueOf(connecting.cause().getMessage()));
+            }
         });
     }
 
@@ -194,7 +207,9 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
         if (!isClosed()) {
             closedBecause = reason;
             checks.cancel(false);
-            channel.close();
+            if (channel != null) {
+                channel.close();
+            }
             early.clear();
             calls.failAll(reason);
         }

@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -74,6 +76,31 @@ class NettyTransportTest {
             assertThat(waiting.join()).isEqualTo("old");
         } finally {
             IOUtils.close(strangers);
+        }
+    }
+
+    @Test
+    void aNameThatIsSlowToFailHoldsUpOnlyItsOwnCalls() throws IOException {
+        Rpc<String, String> onOneThread = Rpc.of("control", Rpc.Lane.CONTROL, String.class, String.class);
+        b.serve(onOneThread, (_, text) -> CompletableFuture.completedFuture(text));
+        CompletableFuture<Void> givenUp = new CompletableFuture<>();
+        HostNames.Resolver resolver = host -> {
+            if (host.equals("gone")) {
+                givenUp.join();
+                throw new UnknownHostException(host);
+            }
+            return InetAddress.getLoopbackAddress();
+        };
+        try (NettyTransport c = new NettyTransport(
+                "c", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty(), resolver)) {
+            c.learn("dead", "gone:1");
+            c.learn("b", "there:" + b.port());
+            CompletableFuture<String> stuck = c.call("dead", onOneThread, "", PATIENT);
+            assertThat(c.call("b", onOneThread, "heard", PATIENT))
+                    .succeedsWithin(PATIENT)
+                    .isEqualTo("heard");
+            givenUp.complete(null);
+            assertThatThrownBy(stuck::join).hasCauseInstanceOf(NoReply.class);
         }
     }
 
