@@ -19,6 +19,7 @@ so that the node waits for every seed if it starts from that disk, and its folde
 The planner's random histories now let the metadata lose a drained voter, and no other.
 
 **Cost.** A removal takes a round of messages more, and a second more if a voter is silent. It waits while it would leave no majority up. Draining an empty node of three, or of two, lowers the metadata's voters at once,
-so the cluster bears no further loss until that is undone. No format or message changed.
+so the cluster bears no further loss until that is undone. After a step to one voter, nodes take the precautions that follow a loss of metadata, although nothing was lost.
+No format or message changed.
 
 **Left.** A voter that dies between the leader's question and the commit can still stop a group that had none to spare, until it returns. If the last voter loses its disk during the step to one, an operator has to accept the loss.
