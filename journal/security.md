@@ -15,7 +15,7 @@ those that the user may not read, and that old test does the rest, before the en
 came later and are built from the same view. The price is "does not exist" where "permission denied" would help more.
 A node rehearses its peers' queries with every right, but gets them only over mutual TLS and drops the rows.
 
-**A route is for cluster admins unless it says otherwise**, so a forgotten check shuts a door. It runs before the body is read.
+**A route is for cluster admins unless it says otherwise**, so a forgotten check shuts a door. It runs before the body is read, and again after.
 
 **The first user is in a file, and the others in the metadata.** Health and `accept-metadata-loss` are needed just when there is no
 metadata. We did not let the metadata override the file, since a node that had not joined yet would then take the old password.

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient;
 import io.cutline.tools.client.RestClient.Response;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -251,6 +252,38 @@ class SecurityTest {
     }
 
     @Test
+    void aRequestIsJudgedAgainWhenItsBodyHasCome() throws IOException {
+        Login deleted = cluster.user("deleted", "'*': 'admin'");
+        Login demoted = cluster.user("demoted", "'sales': 'write'");
+        try (Socket deletion = begin(deleted, "DELETE /payroll/_doc/1");
+                Socket write = begin(demoted, "PUT /sales/_doc/late")) {
+            cluster.send(admin, "DELETE /_security/user/deleted", "").require();
+            cluster.send(admin, "PUT /_security/user/demoted", "{'rights': {'sales': 'read'}}")
+                    .require();
+            assertThat(finish(write)).contains(" 403 ");
+            assertThat(finish(deletion)).contains(" 401 ");
+        }
+    }
+
+    @Test
+    void aConnectionWithAnOldPasswordSeesNoneOfItsUsersQueries() throws SQLException {
+        Login leaked = cluster.user("leaked", "");
+        String count = "SELECT count(*) FROM pg_stat_activity";
+        try (Connection old = cluster.connect(leaked)) {
+            cluster.send(admin, "PUT /_security/user/leaked", "{'password': 'a newer one'}")
+                    .require();
+            try (Connection renewed = cluster.connect(new Login(leaked.authority(), "leaked", "a newer one"))) {
+                renewed.setAutoCommit(false);
+                PreparedStatement open = renewed.prepareStatement("SELECT * FROM (VALUES (1), (2), (3)) v");
+                open.setFetchSize(1);
+                open.executeQuery();
+                assertThat(first(renewed.prepareStatement(count))).isNotEqualTo("0");
+                assertThat(first(old.prepareStatement(count))).isEqualTo("0");
+            }
+        }
+    }
+
+    @Test
     void usersAndSecurityOutliveARestartAndNoFileHoldsAPassword() throws IOException {
         Login kept = cluster.user("kept", "'sales': 'read'");
         String dir = "--dir=" + cluster.nodes.dir();
@@ -284,6 +317,29 @@ class SecurityTest {
                                 "VM.system_properties")
                         .require())
                 .contains("jdk.serialFilter=\\!*");
+    }
+
+    /** Returns once the node has allowed the request, and asked for its body. */
+    private Socket begin(Login login, String request) throws IOException {
+        Socket socket = login.tls().getSocketFactory().createSocket("localhost", port(http));
+        String head = "%s HTTP/1.1\r\nAuthorization: %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
+        socket.getOutputStream()
+                .write(head.formatted(request, login.authorization()).getBytes(StandardCharsets.US_ASCII));
+        assertThat(replyHead(socket)).contains(" 100 ");
+        return socket;
+    }
+
+    private static String finish(Socket socket) throws IOException {
+        socket.getOutputStream().write(new byte[] {'{', '}'});
+        return replyHead(socket);
+    }
+
+    private static String replyHead(Socket socket) throws IOException {
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) new DataInputStream(socket.getInputStream()).readUnsignedByte());
+        }
+        return head.toString();
     }
 
     private List<Login> wrongLogins() {

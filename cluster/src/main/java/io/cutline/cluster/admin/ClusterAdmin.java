@@ -8,6 +8,7 @@ import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.Admin;
+import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
@@ -121,13 +122,14 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights) {
-        return run(() -> change(new Command.PutUser(name, verifier, rights)));
+    public CompletableFuture<Void> putUser(
+            String name, Optional<String> verifier, Optional<Rights> rights, Optional<Author> by) {
+        return run(() -> change(new Command.PutUser(name, verifier, rights, by)));
     }
 
     @Override
-    public CompletableFuture<Void> deleteUser(String name) {
-        return run(() -> change(new Command.DeleteUser(name)));
+    public CompletableFuture<Void> deleteUser(String name, Optional<Author> by) {
+        return run(() -> change(new Command.DeleteUser(name, by)));
     }
 
     @Override

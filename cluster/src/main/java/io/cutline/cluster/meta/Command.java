@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
@@ -8,8 +9,10 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Right;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.util.List;
 import java.util.Map;
@@ -136,11 +139,18 @@ public sealed interface Command {
         }
     }
 
-    /** Makes a user, or changes what is given of one. */
+    /** Makes a user, or changes what is given of one. All but one's own password needs an admin. */
     @Tag(9)
-    record PutUser(String name, Optional<String> verifier, Optional<Rights> rights) implements Command {
+    record PutUser(
+            String name,
+            Optional<String> verifier,
+            Optional<Rights> rights,
+            @Added(tag = 0) Optional<Author> by) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
+            by.map(author -> author.in(state))
+                    .filter(caller -> rights.isPresent() || !caller.name().equals(name))
+                    .ifPresent(caller -> caller.require(Right.ADMIN, Rights.EVERY_INDEX));
             Map<String, User> users = new TreeMap<>(state.users());
             User old = users.get(name);
             if (old == null && (verifier.isEmpty() || rights.isEmpty())) {
@@ -152,9 +162,10 @@ public sealed interface Command {
     }
 
     @Tag(10)
-    record DeleteUser(String name) implements Command {
+    record DeleteUser(String name, @Added(tag = 0) Optional<Author> by) implements Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
+            by.ifPresent(author -> author.in(state).require(Right.ADMIN, Rights.EVERY_INDEX));
             Map<String, User> users = new TreeMap<>(state.users());
             if (users.remove(name) == null) {
                 throw ErrorCode.BAD_REQUEST.error("no such user [", name, "]");

@@ -31,9 +31,10 @@ public interface Admin {
     CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced);
 
     /** Makes a user, who needs both, or changes what is given. */
-    CompletableFuture<Void> putUser(String name, Optional<String> verifier, Optional<Rights> rights);
+    CompletableFuture<Void> putUser(
+            String name, Optional<String> verifier, Optional<Rights> rights, Optional<Author> by);
 
-    CompletableFuture<Void> deleteUser(String name);
+    CompletableFuture<Void> deleteUser(String name, Optional<Author> by);
 
     /** Starts or stops moving every replica off a node. */
     CompletableFuture<Void> drain(String node, boolean draining);

@@ -3,10 +3,13 @@ package io.cutline.cluster.meta;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.Machine;
+import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.User;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -92,6 +96,32 @@ class MetadataMachineTest {
         assertThat(apply(machine, addFields("a", 500, 1000))).isInstanceOf(MetadataMachine.Done.class);
         assertThat(apply(machine, addFields("a", 1000, 1001))).isInstanceOf(MetadataMachine.Refused.class);
         assertThat(machine.state().requireIndex("a").mapping().fields()).hasSize(1000);
+    }
+
+    @Test
+    void aChangeToAUserIsJudgedByWhatItsAuthorIsWhenItIsApplied() throws IOException {
+        MetadataMachine machine = new MetadataMachine(folder, () -> {});
+        Optional<Author> leaked = Optional.of(new Author("bob", "leaked"));
+        Optional<Author> fresh = Optional.of(new Author("bob", "fresh"));
+        apply(machine, putUser("bob", "leaked", Optional.of(Rights.ALL), Optional.empty()));
+        apply(machine, putUser("ana", "hers", Optional.of(Rights.NONE), leaked));
+        apply(machine, putUser("bob", "fresh", Optional.of(Rights.NONE), Optional.empty()));
+        for (MetadataMachine.Request late : List.of(
+                putUser("bob", "taken back", Optional.empty(), leaked),
+                putUser("eve", "new", Optional.of(Rights.ALL), leaked),
+                putUser("bob", "fresh", Optional.of(Rights.ALL), fresh),
+                putUser("ana", "his", Optional.empty(), fresh),
+                request(new Command.DeleteUser("ana", fresh)))) {
+            assertThat(apply(machine, late)).as("%s", late).isInstanceOf(MetadataMachine.Refused.class);
+        }
+        apply(machine, putUser("bob", "his own", Optional.empty(), fresh));
+        assertThat(machine.state().users())
+                .isEqualTo(Map.of("ana", new User("hers", Rights.NONE), "bob", new User("his own", Rights.NONE)));
+    }
+
+    private static MetadataMachine.Request putUser(
+            String name, String verifier, Optional<Rights> rights, Optional<Author> by) {
+        return request(new Command.PutUser(name, Optional.of(verifier), rights, by));
     }
 
     private static MetadataMachine.Request addFields(String index, int from, int to) {

@@ -85,7 +85,11 @@ public final class HttpProtocol implements Protocol {
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
-            Request request = new Request(params, body.readWhole(), memory, client, caller, wantsPage(head));
+            byte[] bytes = body.readWhole();
+            // The body came as slowly as its sender liked, and the user may have changed meanwhile.
+            caller = authenticator.admit(head.headers(), client);
+            route.guard().check(caller, params);
+            Request request = new Request(params, bytes, memory, client, caller, wantsPage(head));
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;

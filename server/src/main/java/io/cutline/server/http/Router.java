@@ -22,7 +22,7 @@ public final class Router {
         Reply answer(Request request);
     }
 
-    /** Throws unless the caller may use a route. It runs before the body is read. */
+    /** Throws unless the caller may use a route. It runs before the body is read, and again after. */
     interface Guard {
         void check(Caller caller, Map<String, String> params);
     }

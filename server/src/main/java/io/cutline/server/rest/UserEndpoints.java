@@ -56,13 +56,15 @@ public final class UserEndpoints {
         admin.putUser(
                         changeable(name),
                         Optional.ofNullable(body.get("password")).map(UserEndpoints::verifier),
-                        Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights))
+                        Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
+                        users.authorOf(request.caller()))
                 .join();
         return Reply.acknowledged();
     }
 
     private Reply delete(Request request) {
-        admin.deleteUser(changeable(request.segment("name"))).join();
+        admin.deleteUser(changeable(request.segment("name")), users.authorOf(request.caller()))
+                .join();
         return Reply.acknowledged();
     }
 

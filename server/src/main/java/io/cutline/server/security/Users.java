@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.User;
 import io.cutline.core.CutlineException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Who may log in to this node: the first user, and those in the metadata. Thread-safe. */
 public final class Users {
@@ -24,7 +26,7 @@ public final class Users {
     /** A name that is yet to be proved. An unknown one gets a decoy, so that a stranger cannot tell which exist. */
     public record Claim(Verifier verifier, Caller caller) {
         public CutlineException refusal() {
-            return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
+            return refusalOf(caller);
         }
     }
 
@@ -67,7 +69,7 @@ public final class Users {
             throw ErrorCode.UNAVAILABLE.error("this node has not joined its cluster yet, so it knows no users");
         }
         return find(name)
-                .map(user -> new Claim(Verifier.parse(user.verifier()), new Caller(name, () -> rightsNow(name, user))))
+                .map(user -> new Claim(Verifier.parse(user.verifier()), callerOf(name, user)))
                 .orElseGet(() -> new Claim(
                         Verifier.parse(first.verifier()).decoyFor(name), new Caller(name, () -> Rights.NONE)));
     }
@@ -93,6 +95,20 @@ public final class Users {
         return claim.caller();
     }
 
+    /** Empty for the first user, whom nothing in the metadata can change. Throws if the caller's login has ended. */
+    public Optional<Author> authorOf(Caller caller) {
+        // In this order: a verifier that has been replaced never comes back.
+        Optional<Author> author = find(caller.name()).map(user -> new Author(caller.name(), user.verifier()));
+        if (!caller.loginHolds().getAsBoolean()) {
+            throw refusalOf(caller);
+        }
+        return author.filter(_ -> !isFirst(caller.name()));
+    }
+
+    private static CutlineException refusalOf(Caller caller) {
+        return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
+    }
+
     private boolean matchesSlowly(Verifier verifier, String password, Runnable checkpoint) {
         hashing.acquireUninterruptibly();
         try {
@@ -103,11 +119,13 @@ public final class Users {
         }
     }
 
-    private Rights rightsNow(String name, User atLogin) {
-        return find(name)
-                .filter(now -> now.verifier().equals(atLogin.verifier()))
-                .map(User::rights)
-                .orElse(Rights.NONE);
+    private Caller callerOf(String name, User atLogin) {
+        Supplier<Optional<User>> current =
+                () -> find(name).filter(now -> now.verifier().equals(atLogin.verifier()));
+        return new Caller(
+                name,
+                () -> current.get().map(User::rights).orElse(Rights.NONE),
+                () -> current.get().isPresent());
     }
 
     private Optional<User> find(String name) {

@@ -101,7 +101,7 @@ public final class Activity implements MeterBinder {
     }
 
     private static boolean maySee(Caller viewer, Entry entry) {
-        return viewer.isClusterAdmin() || viewer.name().equals(entry.caller().name());
+        return viewer.isClusterAdmin() || viewer.isSameUser(entry.caller());
     }
 
     private Running describe(long id, Entry entry) {
