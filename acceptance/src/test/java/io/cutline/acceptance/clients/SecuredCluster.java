@@ -5,9 +5,11 @@ import io.cutline.tools.client.Login;
 import io.cutline.tools.client.RestClient.Response;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -82,7 +84,11 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     Connection connect(Login login) throws SQLException {
-        return connect(nodes.node(0).sql(), login.jdbcParameters());
+        return connect(nodes.node(0).sql(), parameters(login));
+    }
+
+    static String parameters(Login login) {
+        return login.jdbcParameters() + "&password=" + URLEncoder.encode(login.password(), StandardCharsets.UTF_8);
     }
 
     static Connection connect(String address, String parameters) throws SQLException {

@@ -3,6 +3,7 @@ package io.cutline.acceptance.clients;
 import static io.cutline.acceptance.Needs.needs;
 import static io.cutline.acceptance.clients.SecuredCluster.SECRET;
 import static io.cutline.acceptance.clients.SecuredCluster.cutline;
+import static io.cutline.acceptance.clients.SecuredCluster.parameters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,14 +82,12 @@ class SecurityTest {
 
     @Test
     void jdbcNeedsTlsAndTheRightPassword() throws SQLException {
-        assertState(
-                "28000",
-                () -> SecuredCluster.connect(sql, admin.jdbcParameters().replace("verify-full", "disable")));
+        assertState("28000", () -> SecuredCluster.connect(sql, parameters(admin).replace("verify-full", "disable")));
         assertState("28P01", () -> cluster.connect(wrongLogins().get(0)));
         assertState("28P01", () -> cluster.connect(wrongLogins().get(1)));
         for (String binding : List.of("require", "disable")) {
             try (Connection connection =
-                    SecuredCluster.connect(sql, admin.jdbcParameters() + "&channelBinding=" + binding)) {
+                    SecuredCluster.connect(sql, parameters(admin) + "&channelBinding=" + binding)) {
                 assertThat(first(connection.prepareStatement(PAYROLL))).isEqualTo(SECRET);
             }
         }
@@ -125,7 +124,7 @@ class SecurityTest {
     void nothingCrossesAClientPortInClear() throws Exception {
         try (Wiretap sqlTap = new Wiretap(port(sql));
                 Wiretap httpTap = new Wiretap(port(http));
-                Connection connection = SecuredCluster.connect(sqlTap.address(), admin.jdbcParameters())) {
+                Connection connection = SecuredCluster.connect(sqlTap.address(), parameters(admin))) {
             assertThat(first(connection.prepareStatement(PAYROLL))).isEqualTo(SECRET);
             assertThat(cluster.send(httpTap.address(), admin, "GET /payroll/_doc/1", "")
                             .body())
@@ -228,7 +227,7 @@ class SecurityTest {
     @Test
     void aChangeToAUserReachesOpenConnectionsAndRememberedPasswords() throws SQLException {
         Login temp = cluster.user("temp", "'payroll': 'read'");
-        try (Connection connection = SecuredCluster.connect(sql, temp.jdbcParameters() + "&prepareThreshold=1")) {
+        try (Connection connection = SecuredCluster.connect(sql, parameters(temp) + "&prepareThreshold=1")) {
             PreparedStatement prepared = connection.prepareStatement(PAYROLL);
             assertThat(first(prepared)).isEqualTo(SECRET);
             cluster.send(admin, "PUT /_security/user/temp", "{'rights': {}}").require();
@@ -305,6 +304,25 @@ class SecurityTest {
         assertThat(cluster.send(admin, "GET /_security/user", "").body())
                 .contains("kept")
                 .doesNotContain("SCRAM");
+    }
+
+    @Test
+    void aToolLogsInAndQuotesNoPasswordWhenAnAddressIsMistyped(@TempDir Path dir) throws IOException {
+        cutline(cluster.environment, "backup", dir + "/good", "sales", "--http=" + http, "--sql=" + sql)
+                .require();
+        Program mistyped =
+                cutline(cluster.environment, "backup", dir + "/bad", "sales", "--http=" + http, "--sql=localhost:544O");
+        assertThat(mistyped.exitCode()).isNotZero();
+        assertThat(mistyped.output()).doesNotContain("word+of+admin", admin.password());
+    }
+
+    @Test
+    void theCurrentUserOverHttpIsTheOneWhoAsks() {
+        for (String name : List.of("asker", "other")) {
+            assertThat(cluster.send(cluster.user(name, ""), "POST /_sql", "{'query': 'SELECT current_user'}")
+                            .body())
+                    .contains("[[\"" + name + "\"]]");
+        }
     }
 
     @Test

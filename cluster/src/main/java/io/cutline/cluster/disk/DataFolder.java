@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.CorruptReplicaException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +16,8 @@ import org.apache.lucene.store.FSDirectory;
 import org.apache.lucene.store.Lock;
 import org.apache.lucene.store.LockObtainFailedException;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's data folder, locked while this is open.
@@ -30,6 +33,8 @@ import org.apache.lucene.util.IOUtils;
  * </pre>
  */
 public final class DataFolder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
+
     record Identity(String node, Optional<Roster> roster) {}
 
     private final Path root;
@@ -79,8 +84,9 @@ public final class DataFolder implements AutoCloseable {
             requireNothingInTheWay();
         }
         for (String name : List.of("groups", "damaged", "trash")) {
-            Files.createDirectories(root.resolve(name));
+            keepPrivate(Files.createDirectories(root.resolve(name)));
         }
+        keepPrivate(root);
         syncAncestors();
         if (identity.isEmpty()) {
             if (!groups().isEmpty()) {
@@ -103,6 +109,15 @@ public final class DataFolder implements AutoCloseable {
                 throw refusal("is no node's, and has a " + name
                         + " of its own, which a node would delete. Choose an empty folder");
             }
+        }
+    }
+
+    /** The files hold every document, and the hashes of passwords. A mounted volume may be another's, and must still open. */
+    private static void keepPrivate(Path folder) {
+        try {
+            Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+        } catch (IOException | UnsupportedOperationException e) {
+            LOG.warn("Cannot keep other accounts out of {}: {}", folder, e.toString());
         }
     }
 

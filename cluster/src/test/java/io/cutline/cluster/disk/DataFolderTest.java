@@ -7,6 +7,7 @@ import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -31,6 +32,14 @@ class DataFolderTest {
             folder.writeRoster(ROSTER);
             folder.replica(ROSTER.cluster()).create();
         }
+    }
+
+    @Test
+    void otherAccountsAreShutOutOfAFolderThatWasOpenToThem() throws IOException {
+        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
+        DataFolder.open(root, "a").close();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
+                .isEqualTo("rwx------");
     }
 
     @Test

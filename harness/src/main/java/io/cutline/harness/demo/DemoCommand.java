@@ -90,8 +90,7 @@ public final class DemoCommand implements Runnable {
 
     private void showHowToConnect(LocalCluster cluster) {
         Node node = cluster.node(0);
-        System.out.printf(
-                """
+        System.out.printf("""
 
                 Open the console in a browser: http://%2$s/
 
@@ -103,7 +102,6 @@ public final class DemoCommand implements Runnable {
                   bin/cutline cluster status --dir %4$s
 
                 Writing %5$,.0f changes a second. Ctrl-C stops the nodes and deletes their data.
-                """,
-                node.sql(), node.http(), node.jdbcUrl().replaceFirst("&password=.*", ""), cluster.dir(), writeRate);
+                """, node.sql(), node.http(), node.jdbcUrl(), cluster.dir(), writeRate);
     }
 }

@@ -7,12 +7,11 @@ import io.cutline.harness.workload.QueryKind;
 import io.cutline.tools.client.Cut;
 import io.cutline.tools.client.Router;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.Properties;
+import java.util.Map;
 
 /** One SQL connection, which moves to another node while its own is down. For one thread at a time. */
 final class Analyst {
@@ -50,11 +49,8 @@ final class Analyst {
         }
         disconnect();
         node = chosen;
-        var properties = new Properties();
-        properties.setProperty("loginTimeout", "30");
-        properties.setProperty("socketTimeout", String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds()));
         try {
-            connection = DriverManager.getConnection(router.node(node).jdbcUrl(), properties);
+            connection = router.node(node).connect(Map.of("loginTimeout", "30", "socketTimeout", String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds())));
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SET cutline.cache = " + (settings.cache() ? "on" : "off"));
             }

@@ -3,7 +3,6 @@ package io.cutline.harness.load;
 import io.cutline.harness.workload.QueryKind;
 import io.cutline.tools.client.Node;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ public final class IdleCursors implements AutoCloseable {
     }
 
     private void open(Node node) throws SQLException {
-        Connection connection = DriverManager.getConnection(node.jdbcUrl());
+        Connection connection = node.connect();
         connections.add(connection);
         Statement statement = connection.createStatement();
         statement.execute("SET cutline.cache = off");

@@ -66,7 +66,7 @@ public final class SqlEndpoint {
             }
         }
         return new Reply.Streamed(200, json -> {
-            try (Session session = sessions.open(Map.of(), request.caller())) {
+            try (Session session = sessions.open(Map.of("user", request.caller().name()), request.caller())) {
                 request.client().whenGone(session::cancel);
                 session.advanceTo(request.client().leastCut());
                 try {

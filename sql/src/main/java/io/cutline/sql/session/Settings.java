@@ -43,7 +43,8 @@ final class Settings {
         setOptions(sent.getOrDefault("options", "").strip());
         sent.forEach((name, value) -> {
             switch (name.toLowerCase(Locale.ROOT)) {
-                case "user" -> session.put(Setting.SESSION_AUTHORIZATION.key, value);
+                // Only the name in lower case has been proved.
+                case "user" -> session.put(Setting.SESSION_AUTHORIZATION.key, sent.getOrDefault("user", value));
                 case "options", "database", "replication" -> {}
                 default -> set(name, value, false);
             }

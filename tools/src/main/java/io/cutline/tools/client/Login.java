@@ -28,10 +28,9 @@ public record Login(Path authority, String user, String password) {
                     System.getenv().getOrDefault("CUTLINE_USER", "admin"),
                     System.getenv().getOrDefault("CUTLINE_PASSWORD", "")));
 
-    /** The query string of a JDBC URL. */
+    /** The query string of a JDBC URL. It lacks the password, since errors quote URLs. */
     public String jdbcParameters() {
-        return "sslmode=verify-full&sslrootcert=%s&user=%s&password=%s"
-                .formatted(escape(authority.toString()), escape(user), escape(password));
+        return "sslmode=verify-full&sslrootcert=%s&user=%s".formatted(escape(authority.toString()), escape(user));
     }
 
     /** The value of the HTTP header of that name. */

@@ -9,6 +9,8 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Properties;
 
 /**
  * One entry of {@code cluster.json}.
@@ -37,6 +39,14 @@ public record Node(String name, long pid, String sql, String http, String data) 
     }
 
     public Connection connect() throws SQLException {
-        return DriverManager.getConnection(jdbcUrl());
+        return connect(Map.of());
+    }
+
+    /** With these of the driver's settings. */
+    public Connection connect(Map<String, String> settings) throws SQLException {
+        Properties properties = new Properties();
+        properties.putAll(settings);
+        Login.GIVEN.ifPresent(login -> properties.setProperty("password", login.password()));
+        return DriverManager.getConnection(jdbcUrl(), properties);
     }
 }

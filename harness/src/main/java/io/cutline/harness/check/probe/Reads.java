@@ -10,7 +10,6 @@ import io.cutline.tools.client.Cut;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.Node;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -81,8 +80,8 @@ final class Reads {
     }
 
     Connection connect(Node node) throws SQLException {
-        return DriverManager.getConnection("%s&socketTimeout=%d&options=-c%%20cutline.cache=%s"
-                .formatted(node.jdbcUrl(), TIMEOUT.toSeconds(), cache));
+        return node.connect(
+                Map.of("socketTimeout", String.valueOf(TIMEOUT.toSeconds()), "options", "-c cutline.cache=" + cache));
     }
 
     /** The body of a request to {@code /_sql}. */
