@@ -54,5 +54,10 @@
       <artifactId>postgresql</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.cutline</groupId>
+      <artifactId>cutline-simulation</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

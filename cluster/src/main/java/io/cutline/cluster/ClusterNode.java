@@ -10,6 +10,7 @@ import io.cutline.cluster.disk.DataFolder;
 import io.cutline.cluster.disk.Roster;
 import io.cutline.cluster.health.Detours;
 import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.meta.MetadataService;
 import io.cutline.cluster.net.NettyTransport;
@@ -63,6 +64,7 @@ public final class ClusterNode implements AutoCloseable {
     private final Discovery discovery;
     private final MetadataClient catalog;
     private final MetadataService metadata;
+    private final Logins logins;
     private final DataService data;
     private final Documents documents;
     private final ReplicaManager replicaManager;
@@ -96,6 +98,7 @@ public final class ClusterNode implements AutoCloseable {
                 scheduler,
                 () -> discovery.roster().map(Roster::group));
         metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
+        logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
         data = own(new DataService(
                 detours,
                 catalog,
@@ -186,6 +189,10 @@ public final class ClusterNode implements AutoCloseable {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public Logins logins() {
+        return logins;
     }
 
     public MetadataBlob metadataBlob() {

@@ -137,7 +137,7 @@ public final class Node implements AutoCloseable {
     private void serve(InetSocketAddress http, InetSocketAddress sql, Optional<Credentials> credentials)
             throws IOException {
         Optional<Security> security = credentials.isPresent()
-                ? Optional.of(credentials.get().forClients(cluster.catalog()))
+                ? Optional.of(credentials.get().forClients(cluster.catalog(), cluster.logins()))
                 : Optional.empty();
         cuts.start();
         warmUp.run(cluster, config.seeds());

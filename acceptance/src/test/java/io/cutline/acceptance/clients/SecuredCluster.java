@@ -23,7 +23,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
-/** Two nodes, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
+/** Two nodes unless it is told otherwise, secured as an operator would. {@code sales} and {@code payroll} each hold a document. */
 final class SecuredCluster implements AutoCloseable {
     static final String SECRET = "eyes-only";
 
@@ -48,9 +48,13 @@ final class SecuredCluster implements AutoCloseable {
     }
 
     SecuredCluster() throws IOException {
+        this(2);
+    }
+
+    SecuredCluster(int size) throws IOException {
         cutline(environment, "security", "--dir=" + folder, "localhost").require();
         http = HttpClient.newBuilder().sslContext(admin.tls()).build();
-        nodes = LocalCluster.ofNodes(2).heap("512m").environment(environment).start();
+        nodes = LocalCluster.ofNodes(size).heap("512m").environment(environment).start();
         for (String index : List.of("sales", "payroll")) {
             send(admin, "PUT /" + index, "{'mappings': {'properties': {'" + index + "_note': {'type': 'keyword'}}}}")
                     .require();

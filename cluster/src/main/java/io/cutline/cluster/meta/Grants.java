@@ -17,8 +17,7 @@ import java.util.stream.Collectors;
  * term, and assumes that every node was granted one just before. Not thread-safe.
  */
 final class Grants {
-    /** The holder's clock may run a twentieth slower than the leader's. */
-    private static final long LAPSED_NANOS = Lease.LENGTH.toNanos() * 21 / 20;
+    private static final long LAPSED_NANOS = Lease.surelyLapsed(Lease.LENGTH).toNanos();
 
     /** @param closed the deleted indices that the node has heard of, and of which it has no replica open */
     private record Asked(long atNanos, Set<UUID> closed) {}

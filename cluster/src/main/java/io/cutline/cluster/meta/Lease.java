@@ -28,6 +28,11 @@ final class Lease {
         untilNanos = scheduler.nanoTime();
     }
 
+    /** When a lease of this length has ended, by another node's clock. The holder's may run a twentieth slower. */
+    static Duration surelyLapsed(Duration length) {
+        return length.multipliedBy(21).dividedBy(20);
+    }
+
     /** Call it only after the state that came with the grant is in view. */
     void extend(long askedNanos, Duration granted) {
         List<CompletableFuture<Void>> served;
@@ -46,7 +51,7 @@ final class Lease {
         return untilNanos - scheduler.nanoTime() < LENGTH.toNanos() * 6 / 10;
     }
 
-    private boolean isHeld() {
+    boolean isHeld() {
         return untilNanos - scheduler.nanoTime() > 0;
     }
 

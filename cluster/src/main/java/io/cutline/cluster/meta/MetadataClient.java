@@ -107,6 +107,11 @@ public final class MetadataClient implements Catalog {
         return lease.held().thenApply(_ -> state());
     }
 
+    /** Whether {@link #leased} would complete at once. */
+    public boolean holdsLease() {
+        return lease.isHeld();
+    }
+
     @Override
     public CompletableFuture<ClusterState> sync() {
         return sync(SYNC_PATIENCE);

@@ -27,23 +27,10 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
     /** Those nodes whose replicas are open and keep some group from being fenced. Empty once all are fenced. */
     public List<String> unfenced(Predicate<String> hasClosed) {
         return groups.stream()
-                .filter(group -> group.started() && !forced)
-                .flatMap(group -> {
-                    List<String> open = group.voterHosts().stream()
-                            .filter(hasClosed.negate())
-                            .toList();
-                    return open.stream().filter(_ -> open.size() >= smallestQuorum(group));
-                })
+                .filter(_ -> !forced)
+                .flatMap(group -> group.quorumAmong(hasClosed.negate()).stream())
                 .distinct()
                 .sorted()
                 .toList();
-    }
-
-    /**
-     * A move adds voters before it removes any, so they are never fewer than at its start or at its end. A target that was given
-     * up may have left two, whose quorum is that of three. A move from several voters to one is never given up.
-     */
-    private static int smallestQuorum(GroupInfo group) {
-        return Math.min(group.members().size(), group.target().size()) / 2 + 1;
     }
 }

@@ -3,6 +3,7 @@ package io.cutline.cluster.state;
 import io.cutline.core.wire.Added;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -89,6 +90,20 @@ public record GroupInfo(
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
+    }
+
+    /** Those of its voters that are among these nodes, if they may be a quorum. Otherwise none. */
+    public List<String> quorumAmong(Predicate<String> nodes) {
+        List<String> among = voterHosts().stream().filter(nodes).toList();
+        return started && among.size() >= smallestQuorum() ? among : List.of();
+    }
+
+    /**
+     * A move adds voters before it removes any, so they are never fewer than at its start or at its end. A target that was given
+     * up may have left two, whose quorum is that of three. A move from several voters to one is never given up.
+     */
+    private int smallestQuorum() {
+        return Math.min(members.size(), target.size()) / 2 + 1;
     }
 
     /** Only a rescue takes a group back to one member. So if this holds, {@code other} is the older, whatever else it says. */

@@ -53,18 +53,27 @@ public final class UserEndpoints {
     private Reply put(String name, Request request, String... keys) {
         ObjectNode body = request.json();
         Json.allowOnly(body, "a user", keys);
+        boolean replaces = users.mayExist(changeable(name));
         admin.putUser(
-                        changeable(name),
+                        name,
                         Optional.ofNullable(body.get("password")).map(UserEndpoints::verifier),
                         Optional.ofNullable(body.get("rights")).map(UserEndpoints::rights),
                         users.authorOf(request.caller()))
                 .join();
+        if (replaces) {
+            users.awaitKnown();
+        }
         return Reply.acknowledged();
     }
 
     private Reply delete(Request request) {
-        admin.deleteUser(changeable(request.segment("name")), users.authorOf(request.caller()))
-                .join();
+        String name = changeable(request.segment("name"));
+        if (!users.mayExist(name)) {
+            // This may repeat a deletion that not every node had heard of, which "no such user" would seem to confirm.
+            users.awaitKnown();
+        }
+        admin.deleteUser(name, users.authorOf(request.caller())).join();
+        users.awaitKnown();
         return Reply.acknowledged();
     }
 

@@ -1,6 +1,7 @@
 package io.cutline.server.security;
 
 import com.ongres.scram.common.util.TlsServerEndpoint;
+import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.net.PeerTls;
 import io.cutline.cluster.state.Catalog;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -46,14 +47,14 @@ public record Credentials(PrivateKey key, X509Certificate certificate, X509Certi
         return new PeerTls(key, certificate, authority);
     }
 
-    public Security forClients(Catalog catalog) throws IOException {
+    public Security forClients(Catalog catalog, Logins logins) throws IOException {
         try {
             return new Security(
                     SslContextBuilder.forServer(key, certificate)
                             .protocols("TLSv1.3", "TLSv1.2")
                             .build(),
                     TlsServerEndpoint.getChannelBindingHash(certificate),
-                    new Users(firstUser, catalog));
+                    new Users(firstUser, catalog, logins));
         } catch (GeneralSecurityException e) {
             throw new IOException(CERTIFICATE + " cannot be used: " + e.getMessage(), e);
         }

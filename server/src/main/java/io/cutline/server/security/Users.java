@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.state.Author;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.User;
@@ -16,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -32,6 +34,7 @@ public final class Users {
 
     private final FirstUser first;
     private final Catalog catalog;
+    private final Logins logins;
     private final HashFunction fingerprints = Hashing.hmacSha256(new SecureRandom().generateSeed(32));
 
     /** Fingerprints of a verifier together with the password that matched it, under a key that is only in memory. */
@@ -41,9 +44,10 @@ public final class Users {
     /** However many guess at once, they get one core. */
     private final Semaphore hashing = new Semaphore(1, true);
 
-    public Users(FirstUser first, Catalog catalog) {
+    public Users(FirstUser first, Catalog catalog, Logins logins) {
         this.first = first;
         this.catalog = catalog;
+        this.logins = logins;
     }
 
     public static void checkName(String name) {
@@ -65,8 +69,8 @@ public final class Users {
 
     /** The caller has the user's rights of the moment, and none once the user is deleted or has another password. */
     public Claim claim(String name) {
-        if (!isFirst(name) && catalog.state().version() == 0) {
-            throw ErrorCode.UNAVAILABLE.error("this node has not joined its cluster yet, so it knows no users");
+        if (!isFirst(name)) {
+            requireCurrent();
         }
         return find(name)
                 .map(user -> new Claim(Verifier.parse(user.verifier()), callerOf(name, user)))
@@ -105,6 +109,29 @@ public final class Users {
         return author.filter(_ -> !isFirst(caller.name()));
     }
 
+    /** False only if a change to this user has nothing to take away. */
+    public boolean mayExist(String name) {
+        return catalog.sync()
+                .handle((state, failure) -> failure != null || state.users().containsKey(name))
+                .join();
+    }
+
+    /** Returns once no node can go by what a change has just taken away. */
+    public void awaitKnown() {
+        logins.awaitKnown().join();
+    }
+
+    private void requireCurrent() {
+        if (catalog.state().version() == 0) {
+            throw ErrorCode.UNAVAILABLE.error("this node has not joined its cluster yet, so it knows no users");
+        }
+        try {
+            logins.current().join();
+        } catch (CompletionException e) {
+            throw CutlineException.of(e);
+        }
+    }
+
     private static CutlineException refusalOf(Caller caller) {
         return ErrorCode.UNAUTHENTICATED.error("password authentication failed for user \"", caller.name(), "\"");
     }
@@ -131,6 +158,6 @@ public final class Users {
     private Optional<User> find(String name) {
         return isFirst(name)
                 ? Optional.of(new User(first.verifier(), Rights.ALL))
-                : Optional.ofNullable(catalog.state().users().get(name));
+                : Optional.ofNullable(logins.users().get(name));
     }
 }

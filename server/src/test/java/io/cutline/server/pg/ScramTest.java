@@ -2,6 +2,7 @@ package io.cutline.server.pg;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.cluster.meta.Logins;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.server.FakeSessions;
@@ -12,6 +13,8 @@ import io.cutline.server.security.Credentials;
 import io.cutline.server.security.FirstUser;
 import io.cutline.server.security.Security;
 import io.cutline.server.security.Verifier;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -36,9 +39,11 @@ class ScramTest implements Catalog {
 
     @BeforeEach
     void issue(@TempDir Path dir) throws Exception {
+        SimNode node = new Simulation(0).start("a");
         Authority authority = Authority.in(dir);
         authority.setFirstUser(new FirstUser("admin", Verifier.of(PASSWORD).format()));
-        security = Credentials.read(authority.issue(List.of("localhost"))).forClients(this);
+        security = Credentials.read(authority.issue(List.of("localhost")))
+                .forClients(this, new Logins(node, node, this::state, () -> false));
     }
 
     @AfterEach

@@ -1,0 +1,221 @@
+package io.cutline.cluster.meta;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.User;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.Rpc;
+import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.rpc.Transport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * This node's view of the users, kept so that no node goes by one from before an acknowledged change. Thread-safe.
+ *
+ * <p>The {@link Lease} would do, but writes must go on without the metadata wherever a group has its majority. So a node that has
+ * no lease asks a quorum of any group what they know. And a change is acknowledged only once every quorum of every group has a
+ * node that knows of it, and the leases of the others have lapsed.
+ */
+public final class Logins {
+    /** How long a quorum's word is good for, from when it was asked. */
+    private static final Duration WORD_LASTS = Duration.ofSeconds(3);
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
+
+    /** So that a large cluster without its metadata does not connect every node to every other. */
+    private static final int GROUPS_AT_ONCE = 8;
+
+    /** As of a version of the metadata, which is 0 on a node that has heard none since it started. */
+    record Known(long version, Map<String, User> users) {}
+
+    /** Takes the caller's version, and leaves the users out unless they are newer. */
+    static final Rpc<Long, Known> ASK = Rpc.of("meta.users", Rpc.Lane.CONTROL, Long.class, Known.class);
+
+    private final Transport transport;
+    private final Scheduler scheduler;
+    private final Supplier<ClusterState> state;
+    private final BooleanSupplier leased;
+    private final Lease word;
+    private volatile Known told = new Known(0, Map.of());
+
+    /** The rest is for the scheduler's thread. */
+    private CompletableFuture<Void> lastWaiter = CompletableFuture.completedFuture(null);
+
+    private boolean asking;
+    private int firstGroup;
+
+    /** {@code leased} says whether the node has its lease on the {@code state}. */
+    public Logins(Transport transport, Scheduler scheduler, Supplier<ClusterState> state, BooleanSupplier leased) {
+        this.transport = transport;
+        this.scheduler = scheduler;
+        this.state = state;
+        this.leased = leased;
+        word = new Lease(scheduler);
+        transport.serve(ASK, (_, version) -> {
+            Known known = known();
+            return CompletableFuture.completedFuture(
+                    known.version() > version ? known : new Known(known.version(), Map.of()));
+        });
+    }
+
+    /** The newest that this node has heard of. */
+    public Map<String, User> users() {
+        return known().users();
+    }
+
+    private Known known() {
+        ClusterState own = state.get();
+        Known heard = told;
+        return heard.version() > own.version() ? heard : new Known(own.version(), own.users());
+    }
+
+    /**
+     * Completes once {@link #users} has every change that {@link #awaitKnown} has let be acknowledged. That usually takes no
+     * message and no time. Fails with UNAVAILABLE on a node that reaches no majority of any group.
+     */
+    public CompletableFuture<Void> current() {
+        if (leased.getAsBoolean()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> waiter = word.held();
+        if (!waiter.isDone()) {
+            scheduler.execute(() -> {
+                lastWaiter = waiter;
+                askQuorums();
+            });
+        }
+        return waiter.exceptionally(_ -> {
+            throw ErrorCode.UNAVAILABLE.error(
+                    "this node reaches neither the metadata nor a majority of any group, so it cannot tell who may log in");
+        });
+    }
+
+    private void askQuorums() {
+        if (asking || lastWaiter.isDone()) {
+            return;
+        }
+        asking = true;
+        List<GroupInfo> groups = nextGroups();
+        long askedNanos = scheduler.nanoTime();
+        Set<String> answered = new HashSet<>();
+        CompletableFuture<Boolean> vouched = new CompletableFuture<>();
+        Set<String> voters = groups.stream()
+                .flatMap(group -> group.voterHosts().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
+        ask(voters, (node, known) -> {
+                    if (known.version() > 0
+                            && answered.add(node)
+                            && groups.stream()
+                                    .anyMatch(group -> !group.quorumAmong(answered::contains)
+                                            .isEmpty())) {
+                        word.extend(askedNanos, WORD_LASTS);
+                        vouched.complete(true);
+                    }
+                })
+                .thenRun(() -> vouched.complete(false));
+        vouched.thenAccept(found -> {
+            firstGroup += found ? 0 : GROUPS_AT_ONCE;
+            scheduler.schedule(RETRY_PAUSE, () -> {
+                asking = false;
+                askQuorums();
+            });
+        });
+    }
+
+    /** This node's own come first. It stays with those that answer, and otherwise goes round them all. */
+    private List<GroupInfo> nextGroups() {
+        Set<Set<String>> seen = new HashSet<>();
+        List<GroupInfo> groups = state.get()
+                .groups()
+                .filter(group -> group.started() && seen.add(Set.copyOf(group.voterHosts())))
+                .sorted(Comparator.comparing(group -> !group.isOn(transport.self())))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.rotate(groups, -firstGroup);
+        return groups.stream().limit(GROUPS_AT_ONCE).toList();
+    }
+
+    /**
+     * Completes once no node can go by users older than this node's. If some node does not answer, that takes as long as a lease.
+     * Fails with UNAVAILABLE if those that do not answer are a majority of some group, since they may be serving it.
+     */
+    public CompletableFuture<Void> awaitKnown() {
+        Spread spread = new Spread();
+        scheduler.execute(spread::askTheRest);
+        return spread.done;
+    }
+
+    /** One wait for a version to be known. */
+    private final class Spread {
+        private final long version = known().version();
+        private final long startNanos = scheduler.nanoTime();
+        private final Set<String> heard = new HashSet<>();
+        private final CompletableFuture<Void> done = new CompletableFuture<>();
+
+        void askTheRest() {
+            ask(unheard(), (node, known) -> {
+                        if (known.version() >= version) {
+                            heard.add(node);
+                        }
+                    })
+                    .thenRun(this::judge);
+        }
+
+        private List<String> unheard() {
+            return state.get().nodes().keySet().stream()
+                    .filter(node -> !heard.contains(node))
+                    .toList();
+        }
+
+        private void judge() {
+            List<String> unheard = unheard();
+            Duration lastWord = Lease.surelyLapsed(WORD_LASTS);
+            if (unheard.isEmpty()) {
+                done.complete(null);
+            } else if (scheduler.nanoTime() - startNanos
+                    < Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos()) {
+                scheduler.schedule(RETRY_PAUSE, this::askTheRest);
+            } else if (state.get()
+                    .groups()
+                    .allMatch(group -> group.quorumAmong(unheard::contains).isEmpty())) {
+                scheduler.schedule(lastWord, () -> done.complete(null));
+            } else {
+                done.completeExceptionally(ErrorCode.UNAVAILABLE.error(
+                        "the change holds on every node but ",
+                        unheard,
+                        ", which may still serve some shards by the old users. It will hold there once they are back;"
+                                + " repeat the request to learn when"));
+            }
+        }
+    }
+
+    /** Answers are taken in on the scheduler's thread, where this also completes when all have come or failed. */
+    private CompletableFuture<Void> ask(Collection<String> nodes, BiConsumer<String, Known> onAnswer) {
+        long version = known().version();
+        return CompletableFuture.allOf(nodes.stream()
+                        .map(node -> transport
+                                .call(node, ASK, version, TIMEOUT)
+                                .thenAcceptAsync(
+                                        known -> {
+                                            told = known.version() > Math.max(version, told.version()) ? known : told;
+                                            onAnswer.accept(node, known);
+                                        },
+                                        scheduler))
+                        .toArray(CompletableFuture[]::new))
+                .handleAsync((_, _) -> null, scheduler);
+    }
+}

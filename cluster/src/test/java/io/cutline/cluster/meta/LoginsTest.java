@@ -1,0 +1,130 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.User;
+import io.cutline.core.access.Rights;
+import io.cutline.core.data.Mapping;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Six nodes, of which a, b and c hold the metadata. The user ana is deleted while some are cut off from it. */
+class LoginsTest {
+    private static final List<String> NODES = List.of("a", "b", "c", "d", "e", "f");
+
+    private final Simulation simulation = new Simulation(1);
+    private final Map<String, ClusterState> states = new HashMap<>();
+    private final Map<String, Long> leasedUntil = new HashMap<>();
+    private final Map<String, Logins> logins = new HashMap<>();
+
+    @Test
+    void withEveryNodeThereNobodyWaits() {
+        start(List.of(List.of("d")));
+        CompletableFuture<Void> deleted = deleteAna();
+        simulation.run(Duration.ofSeconds(1));
+        assertThat(deleted).isCompleted();
+    }
+
+    @Test
+    void aNodeThatIsAloneAdmitsNobodyOnceTheDeletionIsAcknowledged() {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("f");
+        simulation.network().isolate("f", NODES.subList(0, 5));
+        assertThat(awaited(deleteAna())).isCompleted();
+        assertThat(awaited(logins.get("f").current())).isCompletedExceptionally();
+    }
+
+    @Test
+    void aNodeThatReachesAGroupLearnsOfTheDeletionThere() {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("f");
+        simulation.network().isolate("f", List.of("a", "b", "c"));
+        assertThat(awaited(deleteAna())).isCompleted();
+        assertThat(awaited(logins.get("f").current())).isCompleted();
+        assertThat(logins.get("f").users()).isEmpty();
+    }
+
+    @Test
+    void aMajorityThatIsCutOffGoesOnAndSoTheDeletionIsNotAcknowledged() {
+        start(List.of(List.of("d", "e", "f")));
+        cutOff("e", "f");
+        List.of("e", "f").forEach(node -> simulation.network().isolate(node, NODES.subList(0, 4)));
+        assertThat(awaited(deleteAna()).exceptionNow()).hasMessageContaining("[e, f]");
+        assertThat(awaited(logins.get("f").current())).isCompleted();
+        assertThat(logins.get("f").users()).containsKey("ana");
+    }
+
+    @Test
+    void aNodeFindsTheOneGroupOfManyThatStillHasItsMajority() {
+        start(IntStream.range(0, 12)
+                .mapToObj(i -> i == 11 ? List.of("e") : List.of("a", "x" + i, "y" + i))
+                .toList());
+        cutOff("f");
+        simulation.network().isolate("f", NODES.subList(0, 4));
+        simulation.run(Lease.LENGTH);
+        assertThat(awaited(logins.get("f").current())).isCompleted();
+    }
+
+    private void start(List<List<String>> hosts) {
+        List<GroupInfo> groups = hosts.stream().map(LoginsTest::groupOn).toList();
+        ClusterState state = new ClusterState(
+                        1,
+                        NODES.stream()
+                                .collect(Collectors.toMap(
+                                        name -> name, name -> new NodeInfo(name, "", "", "", "", true, false))),
+                        Map.of(
+                                "t",
+                                new IndexInfo(
+                                        "t", new UUID(0, 1), 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, groups)),
+                        groupOn(NODES.subList(0, 3)))
+                .withUsers(Map.of("ana", new User("verifier", Rights.ALL)));
+        for (String name : NODES) {
+            SimNode node = simulation.start(name);
+            states.put(name, state);
+            logins.put(
+                    name,
+                    new Logins(
+                            node,
+                            node,
+                            () -> states.get(name),
+                            () -> simulation.nowNanos() < leasedUntil.getOrDefault(name, Long.MAX_VALUE)));
+        }
+    }
+
+    private static GroupInfo groupOn(List<String> nodes) {
+        return new GroupInfo(new UUID(0, nodes.hashCode()), 0, 1, nodes, nodes);
+    }
+
+    /** They hear nothing more from the metadata, which has just renewed their leases. */
+    private void cutOff(String... nodes) {
+        for (String node : nodes) {
+            leasedUntil.put(node, simulation.nowNanos() + Lease.LENGTH.toNanos());
+        }
+    }
+
+    private CompletableFuture<Void> deleteAna() {
+        states.replaceAll((node, state) -> leasedUntil.containsKey(node)
+                ? state
+                : state.withUsers(Map.of()).withVersion(2));
+        return logins.get("a").awaitKnown();
+    }
+
+    private CompletableFuture<Void> awaited(CompletableFuture<Void> future) {
+        assertThat(simulation.runUntil(future::isDone, Duration.ofSeconds(20))).isTrue();
+        return future;
+    }
+}
