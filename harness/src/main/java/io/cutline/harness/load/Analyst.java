@@ -50,7 +50,12 @@ final class Analyst {
         disconnect();
         node = chosen;
         try {
-            connection = router.node(node).connect(Map.of("loginTimeout", "30", "socketTimeout", String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds())));
+            connection = router.node(node)
+                    .connect(Map.of(
+                            "loginTimeout",
+                            "30",
+                            "socketTimeout",
+                            String.valueOf(QueryLoad.SILENCE_LIMIT.toSeconds())));
             try (Statement statement = connection.createStatement()) {
                 statement.execute("SET cutline.cache = " + (settings.cache() ? "on" : "off"));
             }
