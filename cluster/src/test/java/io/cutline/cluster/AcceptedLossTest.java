@@ -149,7 +149,7 @@ class AcceptedLossTest {
             cluster.stop(2);
             for (int change = 0; change < 20; change++) {
                 cluster.admin()
-                        .putUser("u" + change, Optional.of(""), Optional.of(Rights.NONE))
+                        .putUser("u" + change, Optional.of(""), Optional.of(Rights.NONE), Optional.empty())
                         .join();
             }
             cluster.crash(0, 1);
