@@ -340,9 +340,9 @@ class SecurityTest {
     /** Returns once the node has allowed the request, and asked for its body. */
     private Socket begin(Login login, String request) throws IOException {
         Socket socket = login.tls().getSocketFactory().createSocket("localhost", port(http));
-        String head = "%s HTTP/1.1\r\nAuthorization: %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n";
-        socket.getOutputStream()
-                .write(head.formatted(request, login.authorization()).getBytes(StandardCharsets.US_ASCII));
+        String head = "%s HTTP/1.1\r\nAuthorization: %s\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n"
+                .formatted(request, login.authorization());
+        socket.getOutputStream().write(head.getBytes(StandardCharsets.US_ASCII));
         assertThat(replyHead(socket)).contains(" 100 ");
         return socket;
     }
