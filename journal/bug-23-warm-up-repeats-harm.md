@@ -10,7 +10,7 @@
 - A query that was once answered may still do harm later. During a replay the file holds a mark, and a start that finds it replays nothing and asks no seed.
 
 **Tests.** `SessionTest.onlyAQueryThatWasAnsweredIsKeptForReplay` and `queriesThatAnOlderBuildNotedBeforeTheyRanAreNotReplayed`, and `WarmUpTest`, which plants the mark.
-The three scripts of this bug say `ok`.
+The three scripts of this bug say `ok`. By hand, a folder in which the older build had saved a fatal query started and answered, and a node that was killed in its replay skipped the next.
 
 **Cost.** The first start after an upgrade is cold, and so is one after a node was killed while it warmed up. Exports that are never read to their end no longer warm a node.
 An older build skips the new field, so old and new nodes still mix.

@@ -5,7 +5,7 @@
 **Cause.** Checkpoints lay between batches, and one batch, or one value, can take hours. `IN` also computed its left side once for each item that was not a constant.
 
 **Fix.** `Effort` carries the checkpoint that a piece of work already has to the code below it, in a scoped value. Each loop whose length a client chooses says what it spends, and
-every 16,384 steps the checkpoint runs. It gives up the core if the slice is over, and throws if the work is no longer wanted. Queries, scans, relays and views all bind theirs.
+every 16,384 steps the checkpoint runs. It gives up the core if the slice is over, and throws if the work is no longer wanted. Queries, scans, relays, views and the writing of rows to a client all bind theirs.
 What spends: each leaf of an expression and each call of a function, `LIKE`, regular expressions, searches, `translate`, `match`, series of numerics, the comparing and hashing of wide values,
 keys that share a hash, sorts by many keys, and a scan's own conditions. `IN` computes its left side once.
 
@@ -13,9 +13,9 @@ Two traps follow. A thread must not give up its core while it holds a lock, so t
 is stopped breaks its class for good, so the one that parses uses `Effort.unstoppable`.
 
 **Tests.** `StoppingTest` counts checkpoints inside each kind of loop. `EndlessExpressionTest` runs a light query beside an endless one, and cancels that, on workers and on the coordinator.
-`EvaluatorTest` has the nested `IN`, and `HungryTest` has ten endless shapes. The three scripts of this bug say `ok`.
+`EvaluatorTest` has the nested `IN`, and `HungryTest` has ten endless shapes and a row that is slow to write. The three scripts of this bug say `ok`.
 
-**Cost.** A look-up of the scoped value for each call of a function on a row, and for each value wider than 256 characters or digits. We did not time it.
+**Cost.** A look-up of the scoped value for each call of a function on a row, and for each value wider than 256 characters or digits. On 300,000 rows and a busy machine, in one run each and once warm, a query took these CPU-ms before and after:
+a function of text 22.9 and 22.6, a `LIKE` 12.0 and 12.6, a join 7.8 and 9.0. The rounds of one build differed by more than that.
 
 **Left.** One operation of the JDK on numerics of 130,000 digits is not divided: on very busy cores a `power` ran 0.6 s past its timeout, and the reading of one such literal nearly 2 s.
-Writing one row to the client is not stopped either, and a row can hold many such numerics.

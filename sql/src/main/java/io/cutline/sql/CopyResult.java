@@ -24,6 +24,11 @@ public record CopyResult(Result query, CopyFormat format) implements Result {
     }
 
     @Override
+    public void checkpoint() {
+        query.checkpoint();
+    }
+
+    @Override
     public String tag(long rowsSent) {
         return "COPY " + rowsSent;
     }

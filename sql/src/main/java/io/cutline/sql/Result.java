@@ -20,6 +20,9 @@ public interface Result extends AutoCloseable {
      */
     default void suspend() {}
 
+    /** Throws if the statement has been cancelled or has timed out. Rows are written out under this, since one can take minutes. */
+    default void checkpoint() {}
+
     /** PostgreSQL's command tag, such as {@code SET}, or {@code SELECT 3} if the caller sent three rows. */
     String tag(long rowsSent);
 

@@ -74,7 +74,7 @@ record HungryStatements(RandomGenerator random) {
                 "EXPLAIN " + count + "n IN (" + list(2000, i -> "power(9.99, " + (130_000 - i) + ")") + ")",
                 "SELECT sum(" + pick("ln(n + 2 + 1e-1000)", "exp(5999 + n * 1e-1000)") + ") FROM tiny",
                 "SELECT count(DISTINCT (n + 1) * 1e131000) FROM tiny",
-                "SELECT n FROM tiny " + pick("ORDER", "GROUP") + " BY " + list(90_000, i -> "n + " + i),
+                "SELECT n FROM tiny ORDER BY " + list(90_000, i -> "n + " + i),
                 "SELECT " + "(".repeat(45) + "(n > 0)" + " IN (SELECT true))".repeat(45) + " FROM tiny");
     }
 

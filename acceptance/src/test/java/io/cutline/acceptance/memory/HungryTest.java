@@ -161,6 +161,14 @@ class HungryTest {
         }
     }
 
+    /** Each value has 131,000 digits, and takes tens of milliseconds to write out. */
+    @Test
+    void aTimeoutEndsTheWritingOfOneRow() {
+        String query =
+                "SELECT x" + ", x".repeat(600) + " FROM (SELECT max(7e131000 / 3 + n) AS x FROM tiny WHERE n = 1) t";
+        assertThat(outcome(0, query, "1s")).startsWith("57014");
+    }
+
     private static CompletableFuture<String> start(Supplier<String> request) {
         return CompletableFuture.supplyAsync(request, Thread::startVirtualThread)
                 .exceptionally(Throwable::toString);

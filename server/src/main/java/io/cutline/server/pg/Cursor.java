@@ -1,5 +1,6 @@
 package io.cutline.server.pg;
 
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Vector;
 import io.cutline.core.expr.value.TextFormat;
@@ -31,6 +32,10 @@ final class Cursor implements AutoCloseable {
      * @param checkpoint runs before each wait for rows, and may throw
      */
     void send(Output out, long limit, Zone zone, Runnable checkpoint) {
+        Effort.under(result::checkpoint, () -> sendRows(out, limit, zone, checkpoint));
+    }
+
+    private void sendRows(Output out, long limit, Zone zone, Runnable checkpoint) {
         if (result instanceof CopyResult replica && !ended) {
             replica(replica, out, zone, checkpoint);
             return;

@@ -3,7 +3,9 @@ package io.cutline.server.pg;
 import io.cutline.core.CutlineException;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.data.Vector;
+import io.cutline.core.expr.value.Values;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.server.net.Client;
 import io.cutline.sql.Session;
@@ -189,6 +191,9 @@ final class Output {
     private void value(Vector column, int row, boolean binary, Zone zone) {
         bytes.int32(-1);
         if (!column.isNull(row)) {
+            if (column instanceof ObjectVector objects) {
+                Values.spendOn(objects.get(row));
+            }
             int start = bytes.size();
             if (binary) {
                 BinaryValues.write(bytes, column, row);

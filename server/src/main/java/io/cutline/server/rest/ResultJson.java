@@ -1,6 +1,7 @@
 package io.cutline.server.rest;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.core.cpu.Effort;
 import io.cutline.core.data.Batch;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.DoubleVector;
@@ -13,6 +14,7 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.exec.Execution;
 import io.cutline.sql.Result;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -39,13 +41,27 @@ final class ResultJson {
         json.writeEndArray();
         json.writeArrayFieldStart("rows");
         for (Optional<Batch> batch = result.next(); batch.isPresent(); batch = result.next()) {
-            rows(json, batch.get(), zone);
+            rows(json, batch.get(), zone, result::checkpoint);
         }
         json.writeEndArray();
         json.writeFieldName("cut");
         json.writeRawValue(result.cut().map(cut -> cut.toJson(withSeqNos)).orElse("null"));
         stats(json, result.stats());
         json.writeEndObject();
+    }
+
+    private static void rows(JsonGenerator json, Batch batch, Zone zone, Runnable checkpoint) throws IOException {
+        try {
+            Effort.under(checkpoint, () -> {
+                try {
+                    rows(json, batch, zone);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            });
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
     }
 
     private static void rows(JsonGenerator json, Batch batch, Zone zone) throws IOException {
@@ -70,7 +86,7 @@ final class ResultJson {
             case ObjectVector objects -> {
                 switch (objects.values()[row]) {
                     case String text -> json.writeString(text);
-                    case BigDecimal number -> json.writeNumber(number.toPlainString());
+                    case BigDecimal number -> json.writeNumber(TextFormat.format(Type.NUMERIC, number));
                     case Object other -> json.writeString(TextFormat.format(objects.type(), other));
                 }
             }

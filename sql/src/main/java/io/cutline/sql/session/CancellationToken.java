@@ -84,7 +84,7 @@ final class CancellationToken implements AutoCloseable {
 
     /** Nothing preempts a virtual thread, and other connections need its carrier. */
     @SuppressWarnings("ThreadPriorityCheck")
-    private void checkpoint() {
+    void checkpoint() {
         check();
         Thread.yield();
     }

@@ -95,6 +95,11 @@ final class QueryResult implements Result {
     }
 
     @Override
+    public void checkpoint() {
+        watch.checkpoint();
+    }
+
+    @Override
     public void suspend() {
         if (!closed) {
             suspended = true;
