@@ -16,7 +16,8 @@ tell a dead metadata group from one that is deleting a user. So, as with [deleti
   provided that they are no quorum of any group: every quorum then has a node that knows. Otherwise the answer is 503, which names them.
 
 **Tests.** `LoginsTest` in simulation, and `RevokedUserTest` on real processes, both of whose cases fail with the two calls to `Logins` taken
-out. The script passes, because its deletion is now answered with 503: its index has no replicas, so the cut-off node is a majority.
+out. The script passes, because its deletion is now answered with 503: its index has no replicas, so the cut-off node is a majority. There the
+user does go on reading and writing. With two replicas the deletion was acknowledged, and the cut-off node then answered the user with 503.
 
 **Cost.** While any listed node is down, changing or deleting a user takes 10.5 s to be acknowledged, though it holds at once on the others. While a
 group's majority is down it gets 503. On a node that reaches no majority of any group, only the first user can ask for health or metrics.

@@ -17,7 +17,8 @@ alike, up to a number that ignored the limit on files.
 
 **Tests.** `NettyTransportTest.connectionsThatNeverSayHelloPushOutOnlyEachOther`, `DoorTest.strangersPushOutOnlyEachOther` and
 `DoorTest.clientsOfAllPortsLeaveHalfOfTheFiles` each fail with their bound taken out. In the script, the cut is now at most 0.4 s old and the
-node has some 1,130 files open. No test has strangers of two hosts, or one that does not read.
+node has some 1,130 files open. Under a limit of 4,096 files and with 3,000 idle connections tried on each port, a node had 2,395 open, and
+still made an index and took a write. No test has strangers of two hosts, or one that does not read.
 
 **Cost.** One thread. Under a limit of fewer than 32,768 files, the two ports together take fewer than 16,384 clients. If more clients than
 `Strangers.MOST` (512 on 256 MB, 2,048 from 1 GB, or a sixteenth of the files) are logging in at one moment, the oldest are closed and must
