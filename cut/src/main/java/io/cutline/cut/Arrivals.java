@@ -18,6 +18,9 @@ final class Arrivals {
     /** A node that takes longer is not healthy, and must not stall writers. */
     private static final Duration PATIENCE = Duration.ofMillis(1500);
 
+    /** A sound relay may have to wait that long for a node below it. */
+    private static final Duration RELAY_PATIENCE = PATIENCE.plusMillis(300);
+
     record Question(long id, List<String> below) {}
 
     private static final Rpc<Question, Rpc.Empty> ARRIVED =
@@ -59,10 +62,16 @@ final class Arrivals {
     }
 
     private CompletableFuture<Void> ask(List<String> nodes, long id) {
-        return CompletableFuture.allOf(tree.branches(nodes).stream()
-                        .map(branch ->
-                                transport.call(branch.head(), ARRIVED, new Question(id, branch.below()), PATIENCE))
-                        .toArray(CompletableFuture<?>[]::new))
-                .exceptionally(_ -> null);
+        return CompletableFuture.allOf(
+                tree.branches(nodes).stream().map(branch -> ask(branch, id)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A relay that fails has said nothing of the nodes below it, which may be sound. */
+    private CompletableFuture<Void> ask(Tree.Branch branch, long id) {
+        Duration patience = branch.below().isEmpty() ? PATIENCE : RELAY_PATIENCE;
+        return transport
+                .call(branch.head(), ARRIVED, new Question(id, branch.below()), patience)
+                .thenRun(() -> {})
+                .exceptionallyComposeAsync(_ -> ask(branch.below(), id), scheduler);
     }
 }

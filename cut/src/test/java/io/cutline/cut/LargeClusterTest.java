@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,34 @@ class LargeClusterTest {
         System.out.printf("%s of %d relays: the oldest cut was %.0f ms%n", fault, count, oldest);
         assertThat(oldest).isLessThan(2500);
         assertThat(others).allMatch(node -> world.cuts(node).ageMillis() < 600);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"crash", "pause"})
+    void aWriteIsVisibleOnlyOnceTheNodesBelowARelayThatHasJustFailedHaveItsCut(String fault) {
+        CutWorld world = world(20, 2, 1, Tree.DEFAULT);
+        Tree.Branch branch = Tree.DEFAULT.branches(world.nodes).getLast();
+        String reader = branch.below().getFirst();
+        String writer = world.nodes.get(1);
+        if (fault.equals("crash")) {
+            world.node(branch.head()).crash();
+        } else {
+            world.node(branch.head()).pause();
+        }
+        // It is late, but by less than a writer waits for a node.
+        world.node(reader).pause();
+        world.sim.after(Duration.ofMillis(fault.equals("crash") ? 1000 : 2500), world.node(reader)::resume);
+        CompletableFuture<CutLease> needed = world.cuts(writer).acquire(world.wanted(true, "a"));
+        CompletableFuture<Boolean> visible =
+                world.cuts(writer).awaitVisible(world.wanted(false, "a").indices());
+        world.sim.runUntil(visible::isDone, Duration.ofSeconds(6));
+        assertThat(visible).isCompletedWithValue(true);
+        assertThat(world.cuts(reader)
+                        .acquire(world.wanted(false, "a"))
+                        .resultNow()
+                        .cut()
+                        .id())
+                .isGreaterThanOrEqualTo(needed.resultNow().cut().id());
     }
 
     @Test

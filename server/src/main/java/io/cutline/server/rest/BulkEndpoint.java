@@ -62,17 +62,16 @@ public final class BulkEndpoint {
         judgedBy.ifPresent(documents::requireRoom);
         parts.forEach((name, part) -> part.send(name, request.caller()));
         parts.values().forEach(part -> part.results.join());
-        if (refresh) {
-            Refresh.await(
-                    cuts,
-                    parts.values().stream().flatMap(part -> part.index.stream()).toList());
-        }
+        List<IndexInfo> written =
+                parts.values().stream().flatMap(part -> part.index.stream()).toList();
+        boolean unseen = refresh && !Refresh.await(cuts, written).isEmpty();
         boolean errors = anyInvalid || parts.values().stream().anyMatch(Part::hasFailures);
         long tookMillis = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
         return new Reply.Streamed(200, json -> {
             json.writeStartObject();
             json.writeNumberField("took", tookMillis);
             json.writeBooleanField("errors", errors);
+            Refresh.report(json, unseen);
             json.writeArrayFieldStart("items");
             for (BulkItem item : items) {
                 writeItem(json, item, parts);

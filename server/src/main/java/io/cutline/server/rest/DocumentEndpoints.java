@@ -78,12 +78,11 @@ public final class DocumentEndpoints {
         if (result instanceof WriteResult.Failed(ErrorCode code, String reason)) {
             throw code.error(reason);
         }
-        if (refresh) {
-            Refresh.await(cuts, List.of(index));
-        }
+        boolean unseen = refresh && !Refresh.await(cuts, List.of(index)).isEmpty();
         return new Reply.Streamed(WriteJson.status(result), json -> {
             json.writeStartObject();
             WriteJson.fields(json, index, write.id(), result);
+            Refresh.report(json, unseen);
             json.writeEndObject();
         });
     }

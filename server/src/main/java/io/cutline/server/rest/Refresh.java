@@ -1,9 +1,11 @@
 package io.cutline.server.rest;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.cut.CutService;
 import io.cutline.server.http.Request;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,6 +24,13 @@ final class Refresh {
             default ->
                 throw ErrorCode.BAD_REQUEST.error("refresh must be true, false or wait_for, but is [", value, "]");
         };
+    }
+
+    /** A reply to saved writes must stay a success, so this field alone says that SQL may not see them yet. */
+    static void report(JsonGenerator json, boolean timedOut) throws IOException {
+        if (timedOut) {
+            json.writeBooleanField("refresh_timed_out", true);
+        }
     }
 
     /**
