@@ -25,6 +25,7 @@ import io.cutline.cluster.state.MetadataBlob;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.settings.NodeSettings;
@@ -90,7 +91,7 @@ public final class ClusterNode implements AutoCloseable {
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
         RaftHost raft =
                 own(new RatisHost(health.transport(), own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
-        Scheduler scheduler = own(new ThreadScheduler("metadata"));
+        Scheduler scheduler = own(new ThreadScheduler("metadata", BootClock::nanoTime));
         discovery = own(new Discovery(self, config.seeds(), config.seedsKeptUp(), transport, folder));
         catalog = new MetadataClient(
                 self,

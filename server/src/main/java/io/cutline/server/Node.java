@@ -5,6 +5,7 @@ import io.cutline.cluster.NodeConfig;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Right;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.cut.CutService;
 import io.cutline.exec.coordinator.EngineSettings;
@@ -62,7 +63,7 @@ public final class Node implements AutoCloseable {
             TIME_TO_ANSWER.plus(ClusterNode.TIME_TO_LEAVE).plusSeconds(2);
 
     private final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    private final ThreadScheduler cutThread = new ThreadScheduler("cuts");
+    private final ThreadScheduler cutThread = new ThreadScheduler("cuts", BootClock::nanoTime);
     private final ThreadScheduler queryThread = new ThreadScheduler("queries");
     private final Ports ports = new Ports();
     private final NodeConfig config;

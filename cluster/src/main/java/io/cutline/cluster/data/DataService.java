@@ -9,6 +9,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Shard;
@@ -45,7 +46,9 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
     private final InstantSource wallClock;
     private final Map<UUID, GroupReplica> replicas = new ConcurrentHashMap<>();
     private final LongAdder refusals = new LongAdder();
-    private final ThreadScheduler holds = new ThreadScheduler("holds");
+    /** Its clock must be the one that cuts are bracketed by. */
+    private final ThreadScheduler holds = new ThreadScheduler("holds", BootClock::nanoTime);
+
     private final ExecutorService reads = new ThreadPoolExecutor(
             4,
             4,

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,19 +25,26 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     private final long startNanos = System.nanoTime();
     private final TreeSet<Task> tasks =
             new TreeSet<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::number));
+    private final LongSupplier clock;
     private final Thread thread;
     private long lastNumber;
     private long asleepUntilNanos;
     private boolean closed;
 
     public ThreadScheduler(String name) {
+        this(name, System::nanoTime);
+    }
+
+    /** {@code clock} is for {@link #nanoTime}. Delays go by the JVM's. */
+    public ThreadScheduler(String name, LongSupplier clock) {
+        this.clock = clock;
         thread = Thread.ofPlatform().name(name).daemon().unstarted(this::runTasks);
         thread.start();
     }
 
     @Override
     public long nanoTime() {
-        return System.nanoTime();
+        return clock.getAsLong();
     }
 
     @Override

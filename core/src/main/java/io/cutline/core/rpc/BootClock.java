@@ -1,0 +1,44 @@
+package io.cutline.core.rpc;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A monotonic clock that, on Linux, goes on while the machine is suspended. {@link System#nanoTime} stands still then, so by it a
+ * node that wakes would take an old cut for a fresh one, and a lapsed lease for one that it holds. Never compare the two.
+ */
+@SuppressWarnings("restricted")
+public final class BootClock {
+    private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
+    private static final int CLOCK_BOOTTIME = 7;
+
+    private BootClock() {}
+
+    /** Linked when first used. */
+    private static final class Libc {
+        static final MethodHandle CLOCK_GETTIME = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("clock_gettime"),
+                        FunctionDescriptor.ofVoid(JAVA_INT, ADDRESS),
+                        Linker.Option.critical(true));
+    }
+
+    public static long nanoTime() {
+        if (!LINUX) {
+            return System.nanoTime();
+        }
+        long[] secondsAndNanos = new long[2];
+        try {
+            Libc.CLOCK_GETTIME.invokeExact(CLOCK_BOOTTIME, MemorySegment.ofArray(secondsAndNanos));
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot read the system's clock", e);
+        }
+        return TimeUnit.SECONDS.toNanos(secondsAndNanos[0]) + secondsAndNanos[1];
+    }
+}
