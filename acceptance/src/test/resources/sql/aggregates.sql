@@ -52,3 +52,14 @@ SELECT country, count(*), count(DISTINCT code), avg(id) FROM (SELECT country, co
 SELECT country, count(DISTINCT (code, part)), count((code, part)), count(DISTINCT (paid, NULL::int)) FILTER (WHERE id > 0) FROM sales GROUP BY 1
 SELECT m.id, count(s.*) FROM makers m LEFT JOIN sales s USING (code) GROUP BY 1
 unsupported SELECT code FROM sales GROUP BY DISTINCT code
+
+-- A key, or a column of an outer query, is found in a comparison that will be simplified
+SELECT id::bigint FROM sales GROUP BY 1 HAVING id::bigint > -1 AND id::bigint IN (-1, 2, 3)
+SELECT CASE id::numeric WHEN 1 THEN 'one' END FROM sales GROUP BY id::numeric
+SELECT id FROM sales LEFT JOIN (SELECT 1::bigint AS id) x USING (id) GROUP BY id HAVING 4 < id
+SELECT qty BETWEEN 1 AND 7, count(*) FROM sales GROUP BY 1 HAVING count(*) > 1 AND qty BETWEEN 1 AND 7
+SELECT count(*) > 5 OR (paid OR qty > 3) FROM sales GROUP BY paid OR qty > 3
+SELECT (SELECT count(s.qty = NULL)) FROM sales s
+error SELECT qty = NULL FROM sales GROUP BY code
+SELECT code, count(*) FROM sales GROUP BY ALL code
+SELECT qty BETWEEN 0 AND id AND qty BETWEEN 0 AND 7 FROM sales GROUP BY qty BETWEEN 0 AND id, qty BETWEEN 0 AND 7

@@ -18,3 +18,21 @@ error SELECT *
 error SELECT id FROM sales WHERE
 error SELECT 1 < 2 < 3
 unsupported INSERT INTO nothings SELECT * FROM nothings RETURNING id
+
+-- Rare syntax is read or refused, and not called a mistake
+SELECT OPERATOR(pg_catalog.-) id, pg_catalog.position(code, 'm'), pg_catalog.extract('millenniums', since) FROM makers *
+unsupported SELECT ~ 1
+unsupported SELECT 'a' IS NFC NORMALIZED
+unsupported SELECT normalize('a', NFC)
+unsupported SELECT COLLATION FOR ('a'::text)
+unsupported SELECT concat(VARIADIC ARRAY['a'])
+unsupported SELECT make_date(year := 2024, month := 1, day := 1)
+unsupported SELECT ROW() IS NULL
+unsupported SELECT 1 = ANY (ARRAY[[1], [2]])
+unsupported SELECT 1 = ANY (ARRAY[]::int[])
+unsupported SELECT '{1}'::int ARRAY
+unsupported SELECT 1::information_schema.cardinal_number
+unsupported SELECT NATIONAL CHARACTER 'a'
+unsupported SELECT interval '1' second(2)
+unsupported SELECT id FROM ONLY (makers)
+unsupported SELECT * FROM ROWS FROM (generate_series(1, 2))

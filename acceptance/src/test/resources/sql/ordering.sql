@@ -35,3 +35,17 @@ SELECT id FROM sales ORDER BY id OFFSET 1 ROW FETCH FIRST 2 ROWS ONLY
 SELECT count(*) FROM (SELECT * FROM sales LIMIT 4) d
 error SELECT id FROM sales LIMIT -1
 error SELECT id FROM sales OFFSET -1
+
+-- Clauses after parentheses join those inside
+(SELECT id FROM sales ORDER BY id LIMIT 2) OFFSET 1
+(SELECT id FROM sales LIMIT 2) ORDER BY id DESC
+(SELECT id FROM sales OFFSET 8) ORDER BY price, id
+WITH s AS (SELECT id FROM sales) ((SELECT id FROM s ORDER BY id LIMIT 3)) OFFSET 2
+SELECT id, ((SELECT u.id FROM sales u WHERE u.code = s.code ORDER BY u.id DESC OFFSET 0) LIMIT 1) FROM sales s
+error (SELECT id FROM sales ORDER BY id) ORDER BY id DESC
+error (SELECT id FROM sales LIMIT 2) LIMIT 1
+WITH w AS (SELECT paid, id FROM sales) SELECT id FROM sales WHERE (paid, id) IN (TABLE w ORDER BY 1, 2 DESC LIMIT 1)
+
+-- With a collation, a name is that of a column of FROM
+SELECT -id AS name, code COLLATE "C", 'a'::text COLLATE "C" FROM makers ORDER BY name COLLATE "C"
+error SELECT code FROM makers ORDER BY 1 COLLATE "C"

@@ -29,3 +29,18 @@ SELECT at AT TIME ZONE 'UTC', at AT TIME ZONE 'UTC' AT TIME ZONE 'utc' FROM sale
 SELECT at AT TIME ZONE 'Europe/Berlin' FROM sales
 unsupported SELECT make_interval(days => qty) FROM sales WHERE id = 0
 SELECT id, at::timestamp(0), at::timestamp(2), at::timestamptz(1), '2000-01-01 00:00:00.5'::timestamp(0) FROM sales
+
+-- A precision, and the forms of input
+SELECT timestamp(1) '2024-01-01 00:00:00.26', timestamp(0) with time zone '2024-01-01 00:00:00.6Z', numeric(3, 1) '1.25', character varying(2) 'abc', pg_catalog.date '2024-01-01'
+SELECT current_timestamp(0) = now()::timestamptz(0), localtimestamp(2) = localtimestamp::timestamp(2)
+SELECT interval '5 3 hours', interval '1 year 1-2', interval '1h30m', interval '-1-2 +3 -4:05', interval '1 hour 3'
+error SELECT '2024-10-27' - interval '1 day'
+error SELECT interval '1 2 days'
+error SELECT interval '1 day-3'
+unsupported SELECT interval '1:30.5'
+unsupported SELECT interval 'P0001-02-03'
+unsupported SELECT 'Jan 5 2024'::date
+unsupported SELECT '01/05/2024'::date
+unsupported SELECT '2024-01-05 Friday'::date
+unsupported SELECT timestamptz '2024-01-01 12:00 AFT'
+unsupported SELECT at AT TIME ZONE 'MSK' FROM sales

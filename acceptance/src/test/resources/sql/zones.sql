@@ -46,6 +46,8 @@ SELECT {at} AS t FROM ticks UNION SELECT timestamptz '2024-03-31 01:00Z'
 SELECT a.id, b.id FROM ticks a JOIN ticks b ON {a.at} = b.local::timestamptz
 SELECT id FROM ticks WHERE {at} IN (SELECT local::timestamptz FROM ticks WHERE id % 7 = 0)
 SELECT id FROM ticks WHERE at >= '2024-03-31 01:00' AND at < date '2024-10-27' AND at <> ?{any 2024-04-06 15:00}
+SELECT id, {at::date + interval '1 day'}::timestamptz, {(at::date + 1)::timestamp}::timestamptz FROM ticks
+SELECT {d::timestamp}::timestamptz, {max(d) + interval '1 hour'}::timestamptz FROM (SELECT at::date AS d FROM ticks) days GROUP BY d
 
 -- Any other timestamp is a local time
 SELECT timestamp '2024-03-31 02:30'::timestamptz, date '2024-03-31' + interval '1 hour' < timestamptz '2024-03-31 00:30Z', nullif(timestamp '2024-03-31 02:30', now())
@@ -53,3 +55,5 @@ SELECT t::timestamptz FROM (VALUES (timestamp '2024-03-31 02:30'), ('2024-11-03 
 SELECT t::timestamptz, count(*) FROM (SELECT DISTINCT {at}::timestamptz::timestamp AS t FROM ticks UNION SELECT timestamp '2024-01-01') u GROUP BY t
 SELECT max(local::timestamp)::timestamptz, (SELECT (SELECT min(local::timestamp) FROM ticks))::timestamptz FROM ticks
 SELECT date_trunc('day', local::timestamp)::timestamptz FROM ticks GROUP BY date_trunc('day', local::timestamp)
+SELECT d::timestamp::timestamptz, e::timestamp::timestamptz FROM (SELECT DISTINCT local::date AS d, {at}::timestamptz::date AS e FROM ticks) days
+SELECT date(?{any 2024-03-31 01:00Z}), date('2024-03-31 01:00Z')

@@ -19,6 +19,11 @@ public interface Prepared {
         return false;
     }
 
+    /** Whether this {@code timestamp} column, counted from 0, is a local time, and not an instant from a {@code date} field. */
+    default boolean isLocalTime(int column) {
+        return false;
+    }
+
     /** Reads a parameter's text, in the session's zone. */
     default Object parse(int parameter, Type type, String text, Zone zone) {
         return isInstant(parameter) ? TextFormat.parseInstant(text) : TextFormat.parse(type, text, zone);

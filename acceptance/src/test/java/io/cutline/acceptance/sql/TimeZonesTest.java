@@ -14,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.sql.Types;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -209,6 +210,31 @@ class TimeZonesTest {
         assertThat(plan.get("rows").toString())
                 .contains("at >= '2024-03-31 12:00:00'")
                 .doesNotContain("CAST");
+    }
+
+    @Test
+    void overHttpOnlyAnInstantEndsInZ() throws SQLException {
+        twins.connect().close();
+        JsonNode reply = twins.rest().post("/_sql", """
+                        {"query": "SELECT max(at), max(at)::timestamptz::timestamp FROM ticks WHERE at = '2024-03-31 12:00'",
+                         "time_zone": "Asia/Tokyo", "freshness": "latest"}""").require();
+        assertThat(reply.get("rows").toString()).isEqualTo("[[\"2024-03-31T12:00:00Z\",\"2024-03-31T21:00:00\"]]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ticks WHERE at = (SELECT ?::timestamp)",
+                "ticks WHERE at IN (SELECT max(?::timestamp) UNION SELECT NULL)",
+                "ticks JOIN (VALUES (?::timestamp)) wanted (at) USING (at)",
+                "(SELECT at FROM ticks INTERSECT SELECT ?::timestamp) found"
+            })
+    void aParameterKeepsItsOffsetOnItsWayToAField(String from) throws SQLException {
+        try (Connection connection = twins.connect();
+                PreparedStatement find = connection.prepareStatement("SELECT at FROM " + from)) {
+            find.setObject(1, "2024-03-31 21:00+09", Types.OTHER);
+            assertThat(values(find)).isEqualTo("2024-03-31 12:00:00");
+        }
     }
 
     @Test

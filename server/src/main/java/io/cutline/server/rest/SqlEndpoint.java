@@ -113,7 +113,11 @@ public final class SqlEndpoint {
                 throw ErrorCode.UNSUPPORTED.error("COPY needs the PostgreSQL protocol; here, send the query alone");
             }
             ResultJson.write(
-                    json, result, session.timeZone(), body.path("explain_cut").asBoolean());
+                    json,
+                    result,
+                    statement::isLocalTime,
+                    session.timeZone(),
+                    body.path("explain_cut").asBoolean());
         }
     }
 

@@ -58,6 +58,12 @@ public final class Binder {
                 columns,
                 binder.typing.parameterTypes(),
                 binder.workspace.instants().parameters(),
+                IntStream.range(0, columns.size())
+                        .filter(i -> binder.workspace
+                                .instants()
+                                .isInstant(rows.columns().get(i)))
+                        .boxed()
+                        .toList(),
                 List.copyOf(binder.settings),
                 List.copyOf(binder.indices.values()),
                 binder.typing.usesZone(),

@@ -13,6 +13,7 @@ import java.util.List;
  * now()}, and then the value of each of {@code settings}.
  *
  * @param instantParameters the positions of the {@code timestamp} parameters that meet a {@code date} field
+ * @param instantColumns the positions of the {@code timestamp} columns that come from one
  * @param indices every index that the query names, as it was when bound
  * @param usesZone whether it holds only in the time zone in which it was bound
  * @param readsCatalog whether it holds rows of the system catalog, which are one caller's and of one moment
@@ -22,6 +23,7 @@ public record Bound(
         List<Column> columns,
         List<Type> parameterTypes,
         List<Integer> instantParameters,
+        List<Integer> instantColumns,
         List<String> settings,
         List<IndexInfo> indices,
         boolean usesZone,

@@ -6,6 +6,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
+import io.cutline.core.expr.Op;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.plan.algebra.Node;
@@ -15,7 +16,9 @@ import io.cutline.plan.algebra.Terms;
 import io.cutline.plan.algebra.Workspace;
 import io.cutline.sql.bind.Names.Field;
 import io.cutline.sql.parse.SqlException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -123,8 +126,26 @@ final class Grouping {
             return replaced.get(value);
         }
         return value instanceof Expr.Call call
-                ? new Expr.Call(call.op(), call.type(), Lists.map(call.args(), arg -> replaceKeys(arg, replaced)))
+                ? new Expr.Call(call.op(), call.type(), Lists.map(operands(call), arg -> replaceKeys(arg, replaced)))
                 : value;
+    }
+
+    /** An AND or an OR has taken over the operands of its like, as of a BETWEEN. Where some make a key, it stands for each of them. */
+    private List<Expr> operands(Expr.Call call) {
+        if (call.op() != Op.AND && call.op() != Op.OR) {
+            return call.args();
+        }
+        List<Expr> operands = new ArrayList<>(call.args());
+        for (Expr key : keys.keySet()) {
+            if (key instanceof Expr.Call inner && inner.op() == call.op()) {
+                int start = Collections.indexOfSubList(call.args(), inner.args());
+                if (start >= 0) {
+                    Collections.fill(
+                            operands.subList(start, start + inner.args().size()), key);
+                }
+            }
+        }
+        return operands;
     }
 
     /** {@code _id} is an index's primary key, so a group of it has one value of every field. */

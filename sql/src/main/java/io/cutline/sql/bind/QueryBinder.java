@@ -139,6 +139,8 @@ final class QueryBinder {
         Node second = workspace.project(right.rows(), typed.getLast());
         if (operator == SetOperator.INTERSECT || operator == SetOperator.EXCEPT) {
             Kind kind = operator == SetOperator.INTERSECT ? Kind.SEMI : Kind.ANTI;
+            IntStream.range(0, left.values().size())
+                    .forEach(i -> workspace.instants().meet(Lists.map(typed, row -> row.get(i))));
             return new Node.Join(kind, first, second, Exprs.and(Terms.same(first.columns(), second.columns())));
         }
         return first instanceof Node.Union union

@@ -68,6 +68,7 @@ final class TermBinder {
                 .orElse(
                         switch (term) {
                             case Term.Cast cast -> cast.type();
+                            case Term.Collated collated -> label(collated.operand());
                             case Term.Case _ -> "case";
                             default -> "?column?";
                         });
@@ -78,6 +79,7 @@ final class TermBinder {
             case Term.Name name -> Optional.of(scope.column(name).name());
             case Term.Call call -> Optional.of(call.name());
             case Term.Cast cast -> ownName(cast.operand());
+            case Term.Collated collated -> ownName(collated.operand());
             case Term.Case choice -> ownName(choice.otherwise());
             case Term.RowNumber _ -> Optional.of("row_number");
             case Term.Exists _ -> Optional.of("exists");
@@ -115,6 +117,7 @@ final class TermBinder {
                 typing.like(expr(like.value()), expr(like.pattern()), exprOrNull(like.escape()), like.ignoreCase());
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
+            case Term.Collated collated -> collated(expr(collated.operand()));
             case Term.Call call ->
                 new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
             case Term.Scalar scalar -> scalar(scalar);
@@ -137,6 +140,14 @@ final class TermBinder {
         }
         boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
         return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
+    }
+
+    private static Expr collated(Expr text) {
+        if (text.type() != Type.TEXT && text.type() != Type.UNKNOWN) {
+            throw ErrorCode.DATATYPE_MISMATCH.error(
+                    "collations are not supported by type ", text.type().sqlName());
+        }
+        return text;
     }
 
     /** Clients ask the catalog about things that Cutline never has, so there it fails only if a row reaches it. */

@@ -63,6 +63,9 @@ final class OperandParser {
 
     private Term worded(int at) {
         tokens.refuse("an array", "array", "[");
+        tokens.refuse("VARIADIC", "variadic");
+        tokens.refuse("COLLATION FOR", "collation", "for");
+        tokens.refuse("an empty row", "row", "(", ")");
         if (tokens.accept("array")) {
             var _ = subquery.get();
             return Term.Unsupported.array(List.of(), at);
@@ -83,14 +86,25 @@ final class OperandParser {
         } else if (types.seesLiteral()) {
             return types.literal(this::operand);
         } else if (tokens.peek().isIn(NEED_NO_PARENTHESES)) {
-            String name = tokens.take().text();
-            return tokens.sees("(") ? call(name, at) : new Term.Call(name, List.of(), at);
+            return keywordCall(tokens.take().text(), at);
         } else if (tokens.peek().isIn(RESERVED_FUNCTIONS) && tokens.peek(1).is("(")) {
             return call(tokens.take().text(), at);
         } else if (!tokens.seesName()) {
             throw tokens.unexpected("an expression");
         }
         return named(at);
+    }
+
+    /** The number after {@code current_timestamp} or {@code localtimestamp} is the precision of its type. */
+    private Term keywordCall(String name, int at) {
+        Term bare = new Term.Call(name, List.of(), at);
+        if (!tokens.sees("(")) {
+            return bare;
+        } else if (name.endsWith("timestamp") && tokens.peek(1).kind() == Kind.NUMBER) {
+            return new Term.Cast(
+                    bare, name.equals("localtimestamp") ? "timestamp" : "timestamptz", types.modifiers(), at);
+        }
+        return call(name, at);
     }
 
     private Term named(int at) {
@@ -129,12 +143,16 @@ final class OperandParser {
     }
 
     private Term call(String name, int at) {
+        // A name that is quoted or has a schema is no keyword, so its arguments have commas between them.
+        Token last = tokens.takenSince(tokens.mark() - 1).getFirst();
+        boolean keyword = last.at() == at && last.kind() == Kind.WORD;
         tokens.expect("(");
         boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
         String function = name.equals("trim") ? trimFunction() : name;
-        List<Term> args = tokens.sees(")") ? List.of() : arguments(name);
+        List<Term> args = tokens.sees(")") ? List.of() : arguments(keyword ? name : "");
         tokens.refuse("ORDER BY in a call of " + name, "order");
         tokens.refuse("a named argument", "=>");
+        tokens.refuse("a named argument", ":");
         tokens.expect(")");
         tokens.refuse("WITHIN GROUP", "within", "group");
         Term filter = null;
@@ -168,7 +186,16 @@ final class OperandParser {
             case "position" -> positionArguments();
             case "substring" -> substringArguments();
             case "trim" -> trimArguments();
-            case "overlay" -> throw SqlException.unsupported("the function overlay", tokens.at());
+            case "overlay",
+                    "normalize",
+                    "treat",
+                    "xmlelement",
+                    "xmlexists",
+                    "xmlforest",
+                    "xmlparse",
+                    "xmlpi",
+                    "xmlroot",
+                    "xmlserialize" -> throw SqlException.unsupported("the function " + function, tokens.at());
             default -> tokens.list(terms::term);
         };
     }

@@ -90,6 +90,7 @@ public final class Parser {
         tokens.accept("session");
         tokens.refuse("SET SESSION AUTHORIZATION", "authorization");
         tokens.refuse("SET ROLE", "role");
+        tokens.refuse("SET CONSTRAINTS", "constraints");
         if (tokens.accept("transaction")) {
             tokens.refuse("SET TRANSACTION SNAPSHOT", "snapshot");
             return new Statement.SetModes(modes(true));

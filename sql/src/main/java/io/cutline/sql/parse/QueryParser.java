@@ -1,5 +1,6 @@
 package io.cutline.sql.parse;
 
+import io.cutline.core.ErrorCode;
 import io.cutline.sql.parse.Query.Alias;
 import io.cutline.sql.parse.Query.Body;
 import io.cutline.sql.parse.Query.From;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** Parses queries and their clauses. */
@@ -35,20 +37,33 @@ final class QueryParser {
             with = tokens.list(this::with);
         }
         Body body = unions();
+        int at = tokens.at();
         List<Query.Order> orderBy = tokens.accept("order", "by") ? tokens.list(this::order) : List.of();
         Term offset = offset();
         Term limit = limit();
         offset = offset == null ? offset() : offset;
         tokens.refuse("FOR UPDATE or FOR SHARE", "for");
         tokens.ascendTo(level);
-        // Parentheses change nothing: (SELECT a FROM t) ORDER BY b may sort by a column that is not selected.
-        if (with.isEmpty()
-                && body instanceof Query.Nested(Query inner)
-                && inner.offset() == null
-                && inner.limit() == null) {
-            return new Query(inner.with(), inner.body(), orderBy.isEmpty() ? inner.orderBy() : orderBy, offset, limit);
+        // Parentheses change nothing: the clauses outside join those inside, so (SELECT a FROM t LIMIT 2) ORDER BY b
+        // sorts first.
+        if (body instanceof Query.Nested(Query inner)) {
+            return new Query(
+                    either("WITH", with, inner.with(), List.of(), at),
+                    inner.body(),
+                    either("ORDER BY", orderBy, inner.orderBy(), List.of(), at),
+                    either("OFFSET", offset, inner.offset(), null, at),
+                    either("LIMIT", limit, inner.limit(), null, at));
         }
         return new Query(with, body, orderBy, offset, limit);
+    }
+
+    private static <T> T either(String clause, T outer, T inner, T absent, int at) {
+        if (Objects.equals(outer, absent)) {
+            return inner;
+        } else if (Objects.equals(inner, absent)) {
+            return outer;
+        }
+        throw new SqlException(ErrorCode.SYNTAX_ERROR, "multiple " + clause + " clauses not allowed", at);
     }
 
     /** Subqueries that are spelled alike are one object, which is how GROUP BY recognises one from the select list. */
@@ -155,7 +170,9 @@ final class QueryParser {
         tokens.refuse("SELECT INTO", "into");
         List<From> from = tokens.accept("from") ? tokens.list(this::joins) : List.of();
         Term where = tokens.accept("where") ? terms.term() : null;
-        List<Term> groupBy = tokens.accept("group", "by") ? tokens.list(this::groupKey) : List.of();
+        List<Term> groupBy = tokens.accept("group", "by", "all") || tokens.accept("group", "by")
+                ? tokens.list(this::groupKey)
+                : List.of();
         Term having = tokens.accept("having") ? terms.term() : null;
         tokens.refuse("a window function", "window");
         return new Query.Select(distinct, distinctOn, items, from, where, groupBy, having);
@@ -243,6 +260,8 @@ final class QueryParser {
     }
 
     private From table() {
+        tokens.refuse("ONLY with parentheses", "only", "(");
+        tokens.refuse("ROWS FROM", "rows", "from", "(");
         tokens.accept("only");
         int at = tokens.at();
         List<String> name = new ArrayList<>(List.of(tokens.name()));
@@ -254,6 +273,7 @@ final class QueryParser {
         } else if (tokens.sees("-")) {
             throw tokens.unexpected("double quotes around an index's name that has a dash in it");
         }
+        tokens.accept("*");
         return new Query.Table(name, at);
     }
 

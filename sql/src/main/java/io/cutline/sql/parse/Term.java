@@ -47,6 +47,9 @@ public sealed interface Term {
     /** The type has PostgreSQL's internal name, such as {@code int4}. */
     record Cast(Term operand, String type, List<Integer> modifiers, int at) implements Term {}
 
+    /** All collations that are taken sort alike. But ORDER BY and GROUP BY must not take the operand for a column of the result. */
+    record Collated(Term operand, int at) implements Term {}
+
     /** A function or an aggregate. The one argument of {@code count(*)} is a {@link Star}. */
     record Call(String name, List<Term> args, boolean distinct, Term filter, int at) implements Term {
         Call(String name, List<Term> args, int at) {

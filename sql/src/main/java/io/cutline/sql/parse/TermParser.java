@@ -30,6 +30,7 @@ final class TermParser {
 
     private static final Set<String> PATTERN_WORDS = Tokens.words("between in like ilike similar");
     private static final Set<String> QUANTIFIERS = Tokens.words("any some all");
+    private static final Set<String> OTHER_TESTS = Tokens.words("normalized nfc nfd nfkc nfkd document");
     private static final Set<String> BYTEWISE_COLLATIONS = Tokens.words("C POSIX default ucs_basic");
 
     private final Tokens tokens;
@@ -107,8 +108,9 @@ final class TermParser {
                 return new Term.Numeral(digits.startsWith("-") ? digits.substring(1) : sign + digits, at);
             }
             return new Term.Prefix(sign, operand, at);
-        } else if (tokens.peek().kind() == Kind.SYMBOL && nextLevel() == Level.OTHER) {
-            return new Term.Prefix(tokens.take().text(), above(Level.OTHER), at);
+        } else if (nextLevel() == Level.OTHER) {
+            tokens.refuse("the prefix operator ~", "~");
+            return new Term.Prefix(symbol(), above(Level.OTHER), at);
         }
         return operands.operand();
     }
@@ -146,9 +148,7 @@ final class TermParser {
     }
 
     private Term infix(Term left, Level level, int at) {
-        String symbol = tokens.accept("operator")
-                ? tokens.inParentheses(this::qualifiedSymbol)
-                : tokens.take().text();
+        String symbol = symbol();
         if (tokens.peek().isIn(QUANTIFIERS)) {
             return quantified(left, symbol, tokens.take().is("all"), at);
         }
@@ -157,6 +157,12 @@ final class TermParser {
             throw tokens.unexpected("parentheses around one of the two comparisons");
         }
         return new Term.Infix(symbol, left, right, at);
+    }
+
+    private String symbol() {
+        return tokens.accept("operator")
+                ? tokens.inParentheses(this::qualifiedSymbol)
+                : tokens.take().text();
     }
 
     private String qualifiedSymbol() {
@@ -194,6 +200,8 @@ final class TermParser {
                     ? inSearchPath(left, call.args().getFirst(), at)
                     : Term.Unsupported.array(List.of(left, array), arrayAt);
         }
+        tokens.refuse("an array of arrays", "[");
+        tokens.refuse("an empty array", "]");
         Term in = new Term.In(left, tokens.list(this::term), at);
         tokens.expect("]");
         tokens.refuse("an array", "::");
@@ -211,6 +219,9 @@ final class TermParser {
             return negated ? same : not(same);
         }
         Token truth = tokens.peek();
+        if (truth.isIn(OTHER_TESTS)) {
+            throw SqlException.unsupported("IS NORMALIZED or IS DOCUMENT", truth.at());
+        }
         if (!tokens.acceptAny("true", "false", "unknown")) {
             throw tokens.unexpected("NULL, TRUE, FALSE, UNKNOWN or DISTINCT FROM");
         }
@@ -256,7 +267,7 @@ final class TermParser {
         if (!BYTEWISE_COLLATIONS.contains(collation)) {
             throw SqlException.unsupported("the collation \"" + collation + '"', at);
         }
-        return left;
+        return new Term.Collated(left, at);
     }
 
     private static Term not(Term term) {

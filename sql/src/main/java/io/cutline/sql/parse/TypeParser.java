@@ -17,11 +17,28 @@ final class TypeParser {
 
     /** Whether a type and then a string come next, as in {@code DATE '2024-01-31'}. */
     boolean seesLiteral() {
-        Kind following = tokens.peek(1).kind();
-        return (tokens.seesName() && (following == Kind.STRING || following == Kind.PARAMETER))
+        if (!tokens.seesName()) {
+            return false;
+        }
+        int name = tokens.sees("pg_catalog", ".") ? 2 : 0;
+        int end = afterModifiers(name + (tokens.peek(1).is("varying") ? 2 : 1));
+        Token following = tokens.peek(end);
+        return following.kind() == Kind.STRING
+                || following.kind() == Kind.PARAMETER
                 || tokens.sees("double", "precision")
-                || tokens.sees("timestamp", "with", "time")
-                || tokens.sees("timestamp", "without", "time");
+                || tokens.sees("national", "character")
+                || ((following.is("with") || following.is("without"))
+                        && tokens.peek(end + 1).is("time"));
+    }
+
+    /** How far ahead the next token is, once any numbers in parentheses at this distance are passed. */
+    private int afterModifiers(int start) {
+        int end = start;
+        while (tokens.peek(end).is(end == start ? "(" : ",")
+                && tokens.peek(end + 1).kind() == Kind.NUMBER) {
+            end += 2;
+        }
+        return end > start && tokens.peek(end).is(")") ? end + 1 : start;
     }
 
     Term literal(Supplier<Term> string) {
@@ -31,6 +48,7 @@ final class TypeParser {
         if (type.type().equals("interval") && tokens.peek().isIn(INTERVAL_UNITS)) {
             String unit = tokens.take().text();
             tokens.refuse("a range of interval fields", "to");
+            tokens.refuse("the precision of an interval", "(");
             if (!(value instanceof Term.Text(String count, int start) && count.matches(" *[-+]?[0-9]+ *"))) {
                 throw SqlException.unsupported("an interval field after anything but a whole number", at);
             }
@@ -42,9 +60,10 @@ final class TypeParser {
     /** Reads a type, and casts the operand to it. */
     Term.Cast castOf(Term operand, int at) {
         tokens.accept("pg_catalog", ".");
+        tokens.refuse("the type national character", "national");
         String name = internalName();
-        List<Integer> modifiers =
-                tokens.sees("(") ? tokens.inParentheses(() -> tokens.list(this::modifier)) : List.of();
+        tokens.refuse("a type of the schema " + name, ".");
+        List<Integer> modifiers = modifiers();
         if (name.equals("timestamp") || name.equals("time")) {
             tokens.accept("without", "time", "zone");
             name += tokens.accept("with", "time", "zone") ? "tz" : "";
@@ -55,6 +74,7 @@ final class TypeParser {
             modifiers = List.of();
         }
         tokens.refuse("an array", "[");
+        tokens.refuse("an array", "array");
         return new Term.Cast(operand, name, modifiers, at);
     }
 
@@ -75,6 +95,10 @@ final class TypeParser {
             case "char", "character" -> "bpchar";
             default -> name;
         };
+    }
+
+    List<Integer> modifiers() {
+        return tokens.sees("(") ? tokens.inParentheses(() -> tokens.list(this::modifier)) : List.of();
     }
 
     private int modifier() {

@@ -73,6 +73,11 @@ final class PreparedQuery implements Prepared {
     }
 
     @Override
+    public boolean isLocalTime(int column) {
+        return !planned.compiled().instantColumns().contains(column);
+    }
+
+    @Override
     public Optional<List<Column>> columns() {
         return Optional.of(planned.compiled().columns());
     }

@@ -25,7 +25,7 @@ enum Setting {
     DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Syntax::isolation),
     TRANSACTION_ISOLATION("transaction_isolation", "read committed", Syntax::isolation),
     TRANSACTION_READ_ONLY("transaction_read_only", "off", Syntax::bool),
-    SEARCH_PATH("search_path", "\"$user\", public", UnaryOperator.identity()),
+    SEARCH_PATH("search_path", "\"$user\", public", Syntax::searchPath),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", Syntax.supported("[123]", null)),
     SERVER_VERSION_NUM("server_version_num", "150000", null),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "255", null),

@@ -43,7 +43,7 @@ record Shape(List<Token> tokens, List<Type> declared, List<Expr.Literal> literal
         for (int i = 1; i < tokens.size() - 1; i++) {
             Token before = written.get(i - 1);
             Token token = written.get(i);
-            if (token.is("(") || token.is(")") || token.is("select")) {
+            if (token.is("(") || token.is(")") || token.is("select") || token.is("table")) {
                 inList = token.is("(") && before.isIn(LISTS);
             } else if ((token.kind() == Kind.STRING || token.kind() == Kind.NUMBER)
                     && (before.isIn(BEFORE) || (inList && (before.is("(") || before.is(","))))

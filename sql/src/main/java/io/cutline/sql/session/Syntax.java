@@ -5,6 +5,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,6 +38,19 @@ final class Syntax {
             }
             return canonical == null ? value : canonical;
         };
+    }
+
+    /** Bare names are looked up in {@code public} and {@code pg_catalog}. A schema that does not exist adds nothing to that. */
+    static String searchPath(String value) {
+        Predicate<String> lists =
+                schema -> Pattern.compile("(^|,)\\s*+((?i)" + schema + "|(?-i)\"" + schema + "\")\\s*+(,|$)")
+                        .matcher(value)
+                        .find();
+        if (!lists.test("public") || lists.test("information_schema") || lists.test("cutline")) {
+            throw ErrorCode.UNSUPPORTED.error(
+                    "only a path with public, and without information_schema and cutline, is supported");
+        }
+        return value;
     }
 
     static String isolation(String value) {

@@ -61,6 +61,15 @@ class SessionTest {
     }
 
     @Test
+    void aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused() {
+        run("SET search_path = nowhere, public, pg_catalog");
+        run("RESET search_path");
+        for (String path : List.of("nowhere", "''", "republic", "information_schema, public", "cutline, public")) {
+            fails("SET search_path = " + path, ErrorCode.UNSUPPORTED);
+        }
+    }
+
+    @Test
     void aSessionWhoseCursorsHoldTooMuchCanStartNothingNew() {
         node.bytesOfACursor = NodeSetting.SESSION_MEMORY.value() / 3 * 2;
         Result first = session.run(QUERY).next();

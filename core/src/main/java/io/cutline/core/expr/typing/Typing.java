@@ -152,7 +152,12 @@ public final class Typing {
             return Exprs.call(Op.APPEND, Type.TEXT, coerce(left, Type.TEXT), coerce(right, Type.TEXT));
         }
         Expr call = build(chooseOperator(symbol, left, right), List.of(left, right));
-        return call instanceof Expr.Call built && built.op().isComparison() ? Folding.foldRoot(call) : call;
+        return call instanceof Expr.Call built && built.op().isComparison() ? foldIfConstant(built) : call;
+    }
+
+    /** What reads a column must stay as it was written, until GROUP BY has found its keys and each aggregate its query. */
+    private static Expr foldIfConstant(Expr.Call call) {
+        return call.args().stream().allMatch(Expr.Literal.class::isInstance) ? Folding.foldRoot(call) : call;
     }
 
     private static boolean isText(Expr expr) {
@@ -192,7 +197,10 @@ public final class Typing {
             }
             case "date", "text", "bool", "int2", "int4", "int8", "float8" -> {
                 requireArgs(name, args.size() == 1);
-                yield coerce(args.getFirst(), type(name));
+                // Only a literal is read as the result's type. A parameter gets the type that the function prefers.
+                Expr arg = args.getFirst();
+                boolean open = name.equals("date") && arg instanceof Expr.Param && arg.type() == Type.UNKNOWN;
+                yield coerce(open ? coerce(arg, Type.TIMESTAMPTZ) : arg, type(name));
             }
             default -> build(Builtins.FUNCTIONS.choose(name, types(args)), args);
         };
@@ -229,8 +237,8 @@ public final class Typing {
         list.forEach(item -> (Exprs.anyMatch(item, Expr.Ref.class::isInstance) ? others : constants).add(item));
         Optional<Type> type = constants.size() > 2 ? findCommonType(constants) : Optional.empty();
         List<Expr> tests = new ArrayList<>();
-        type.ifPresent(common ->
-                tests.add(Folding.foldRoot(new Expr.Call(Op.IN, Type.BOOLEAN, coerceAll(constants, common)))));
+        type.ifPresent(
+                common -> tests.add(foldIfConstant(new Expr.Call(Op.IN, Type.BOOLEAN, coerceAll(constants, common)))));
         (type.isPresent() ? others : list).forEach(item -> tests.add(operator("=", value, item)));
         return Exprs.or(tests);
     }

@@ -21,12 +21,20 @@ final class IntervalText {
     /** Possessive, or a failure would try each way of splitting the digits of each field. */
     private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
 
+    /** A field ends at a blank, between a unit and a digit, or between a digit and a plus. So a date is not read as fields. */
     private static final Pattern FIELD = Pattern.compile("""
             [\\s,]* (?<sign>[+-]?) \\s*
             (?: (?<hour>\\d+) : (?<minute>\\d{1,9}) (?: : (?<second>\\d{1,9}(?:\\.\\d*)?) )?
               | (?<year>\\d+) - (?<month>\\d{1,9})
-              | (?<amount>NUMBER) \\s* (?: (?<unit>[a-z]+) | (?<beforeClock>(?=[+-]?\\d+:)) )? )
+              | (?<amount>NUMBER) (?: \\s*+ (?<unit>[a-z]++) | $
+                  | (?<beforeClock>(?= (?:[\\s,]++[+-]?|\\+) (?: \\d++: | NUMBER \\s*+ h(?:ours?|rs?)?(?![a-z]) ) )) ) )
+            (?: $ | (?=[\\s,]) | (?<=[a-z])(?=\\d) | (?<=\\d)(?=\\+) )
             """.replace("NUMBER", NUMBER), Pattern.COMMENTS);
+
+    /** Signs of the rarer forms that PostgreSQL reads: other ISO 8601, minutes with a fraction, a part left out, an early "ago". */
+    private static final Pattern OTHER_FORM = Pattern.compile(
+            "^P[-.\\dT]|(?<![:\\d])\\d++:\\d++\\.|\\d[-:](?!\\d)|(?i)\\bago\\b.*\\d|\\d[-:]\\d++ *+[a-z+]");
+
     private static final Pattern ISO = Pattern.compile(
             "P(?=.)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?".replace("#", "(-?" + NUMBER + ")"));
     private static final List<Unit> ISO_UNITS =
@@ -95,7 +103,10 @@ final class IntervalText {
         int position = 0;
         do {
             if (!field.region(position, fields.length()).lookingAt()) {
-                throw invalid();
+                throw OTHER_FORM.matcher(text).find()
+                        ? ErrorCode.UNSUPPORTED.error(
+                                "the interval '", text, "' is not valid, or its form is not supported")
+                        : invalid();
             }
             addField(field);
             position = field.end();
@@ -107,8 +118,8 @@ final class IntervalText {
         if (field.group("hour") != null) {
             addClock(field, sign);
         } else if (field.group("year") != null) {
-            add(new BigDecimal(sign + field.group("year")), Unit.YEAR);
-            add(new BigDecimal(sign + below(12, field.group("month"))), Unit.MONTH);
+            BigDecimal ofYears = new BigDecimal(sign + field.group("year")).multiply(BigDecimal.valueOf(12));
+            add(ofYears.add(new BigDecimal(sign + below(12, field.group("month")))), Unit.MONTH);
         } else if (field.group("unit") != null) {
             Unit unit = Unit.find(field.group("unit"))
                     .filter(found -> found.hasLength() && found != Unit.QUARTER)

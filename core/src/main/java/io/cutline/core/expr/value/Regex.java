@@ -7,6 +7,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.Effort;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
@@ -36,6 +37,14 @@ public final class Regex {
     private static final Pattern ITEM = Pattern.compile(
             "\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*\\]|.", Pattern.DOTALL);
 
+    /** A count, an escape, a named class, the start of a list in brackets, which is the group, or a character. */
+    private static final Pattern PIECE =
+            Pattern.compile("\\{\\d+,?\\d*\\}|\\\\.|\\[:[a-z]+:\\]|(\\[\\^?\\]?)|.", Pattern.DOTALL);
+
+    /** What stands for each between brackets. */
+    private static final Map<String, String> CLASSES =
+            Map.of("\\s", "[:space:]", "\\S", "[:^space:]", "[:cntrl:]", "\\x80-\\x9f[:cntrl:]");
+
     private Regex() {}
 
     /**
@@ -48,7 +57,8 @@ public final class Regex {
         room.accept(size * BYTES_PER_INSTRUCTION);
         Effort.spend(size * BYTES_PER_INSTRUCTION);
         Pattern compiled = parse(pattern, ignoreCase);
-        return text -> {
+        return given -> {
+            String text = ignoreCase ? withoutFoldingSigns(given) : given;
             long mostSteps = size * text.length();
             if (mostSteps > UNCOUNTED_STEPS) {
                 return compiled.matcher(new Counted(text, size)).find();
@@ -74,10 +84,34 @@ public final class Regex {
             throw unsupported(pattern);
         }
         try {
-            return Pattern.compile(pattern, Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
+            return Pattern.compile(respelled(pattern), Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0));
         } catch (PatternSyntaxException _) {
             throw unsupported(pattern);
         }
+    }
+
+    /** RE2 takes the Kelvin sign for a k and the long s for an s. To a pattern in ASCII, any other sign beyond it is as good. */
+    private static String withoutFoldingSigns(String text) {
+        return text.replace('\u212A', '\u00A7').replace('\u017F', '\u00A7');
+    }
+
+    /** To RE2 a count with a leading zero is plain text, a vertical tab is no space, and no control character is beyond ASCII. */
+    private static String respelled(String pattern) {
+        StringBuilder result = new StringBuilder();
+        boolean inBrackets = false;
+        for (var pieces = PIECE.matcher(pattern); pieces.find(); ) {
+            String piece = pieces.group();
+            if (inBrackets) {
+                result.append(CLASSES.getOrDefault(piece, piece));
+            } else if (piece.equalsIgnoreCase("\\s")) {
+                result.append('[').append(CLASSES.get(piece)).append(']');
+            } else {
+                result.append(piece.startsWith("{") ? piece.replaceAll("\\b0+\\B", "") : piece);
+            }
+            boolean opens = pieces.group(1) != null;
+            inBrackets = inBrackets ? !(piece.equals("]") || (opens && piece.endsWith("]"))) : opens;
+        }
+        return result.toString();
     }
 
     /** About how many instructions the pattern compiles to. */

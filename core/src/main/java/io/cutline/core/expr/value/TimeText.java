@@ -26,6 +26,18 @@ final class TimeText {
             """, Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
 
     private static final Pattern RELATIVE = Pattern.compile("now|today|tomorrow|yesterday", Pattern.CASE_INSENSITIVE);
+
+    /** What any other form that PostgreSQL reads must have: three numbers, a packed or Julian date, a day of the year or a month. */
+    private static final Pattern OTHER_FORM = Pattern.compile("""
+            \\d\\D++\\d++\\D++\\d | ^(\\d{6}|\\d{8,14})(\\D|$) | ^j[a-z\\s]*+\\d | ^\\d{4}[-./\\s]\\d{3}(\\D|$)
+            | (?<![a-z]) (jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec) .* \\d | \\d .* \\b(today|tomorrow|yesterday|epoch)\\b
+            | \\b(today|tomorrow|yesterday|epoch)\\b .* (\\d|allballs)
+            """, Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+    /** The words that PostgreSQL takes after a date, beside zones. */
+    private static final Pattern OTHER_WORD = Pattern.compile(
+            "(sun|mon|tues?|wed(s|nes)?|thu(rs?)?|fri|sat(ur)?)(day)?|allballs|at|on|am|pm", Pattern.CASE_INSENSITIVE);
+
     private static final int MAX_LENGTH = 128;
 
     private TimeText() {}
@@ -81,7 +93,10 @@ final class TimeText {
         }
         Matcher parts = INPUT.matcher(text);
         if (text.length() > MAX_LENGTH || !parts.matches()) {
-            throw refusal(type, text);
+            throw refusal(
+                    type,
+                    text,
+                    text.length() <= MAX_LENGTH && OTHER_FORM.matcher(text).find());
         }
         long day = day(parts);
         long time = time(parts, text);
@@ -102,15 +117,24 @@ final class TimeText {
 
     /** A plain word that is no zone may have been meant as anything. */
     private static Zone zone(String name, Type type, String text) {
-        return Zones.find(name).orElseThrow(() -> name.contains("/") ? Zones.unknown(name) : refusal(type, text));
+        return Zones.find(name)
+                .orElseThrow(() -> name.contains("/") || Zones.isRareAbbreviation(name)
+                        ? Zones.missing(name)
+                        : refusal(type, text, OTHER_WORD.matcher(name).matches()));
     }
 
-    private static CutlineException refusal(Type type, String text) {
+    private static CutlineException refusal(Type type, String text, boolean mayBeValid) {
         if (text.equalsIgnoreCase("infinity") || text.equalsIgnoreCase("-infinity")) {
             return Times.infinite();
         }
         if (RELATIVE.matcher(text).matches()) {
             return ErrorCode.UNSUPPORTED.error("the time '", text, "' is not supported: use now() or current_date");
+        }
+        if (mayBeValid) {
+            return ErrorCode.UNSUPPORTED.error(
+                    "the time '",
+                    text,
+                    "' is not valid, or its form is not supported: write it as 2024-01-31 23:59:59");
         }
         return ErrorCode.INVALID_DATETIME.error("invalid input syntax for type ", type.sqlName(), ": \"", text, "\"");
     }

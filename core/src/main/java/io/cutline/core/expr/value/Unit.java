@@ -22,7 +22,7 @@ public enum Unit {
     YEAR(12, 0, 0, "year years y yr yrs"),
     DECADE(120, 0, 0, "decade decades dec decs"),
     CENTURY(1200, 0, 0, "century centuries c cent"),
-    MILLENNIUM(12_000, 0, 0, "millennium millennia mil mils"),
+    MILLENNIUM(12_000, 0, 0, "millennium millenniums millennia mil mils"),
     // Fields that have no length.
     DOW(0, 0, 0, "dow"),
     ISODOW(0, 0, 0, "isodow"),
@@ -31,8 +31,8 @@ public enum Unit {
     EPOCH(0, 0, 0, "epoch"),
     JULIAN(0, 0, 0, "julian j jd"),
     TIMEZONE(0, 0, 0, "timezone"),
-    TIMEZONE_HOUR(0, 0, 0, "timezone_hour"),
-    TIMEZONE_MINUTE(0, 0, 0, "timezone_minute");
+    TIMEZONE_HOUR(0, 0, 0, "timezone_hour timezone_h"),
+    TIMEZONE_MINUTE(0, 0, 0, "timezone_minute timezone_m");
 
     private static final Map<String, Unit> BY_NAME = new HashMap<>();
 

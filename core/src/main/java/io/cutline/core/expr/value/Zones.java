@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,16 @@ public final class Zones {
             +01:00 CET MET MEZ BST WAT, +02:00 CEST MEST MESZ EET IST SAST, +03:00 EEST EAT IDT, +05:00 PKT, +05:45 NPT,
             +07:00 ICT, +08:00 HKT AWST MYT PHT, +09:00 JST KST, +09:30 ACST, +10:00 AEST, +10:30 ACDT, +11:00 AEDT,
             +12:00 NZST, +13:00 NZDT""";
+
+    /** The other abbreviations that PostgreSQL knows. The offsets of many have changed over the years. */
+    private static final Set<String> RARE = Set.of("""
+            ACSST ACT ACWST AESST AFT ALMST ALMT AMST AMT ANAST ANAT ARST ART AWSST AZOST AZOT AZST AZT BDST BDT BNT
+            BORT BOT BRA BRST BTT CADT CAST CCT CETDST CHADT CHAST CHUT CKT CLST CLT CXT DAVT DDUT EASST EAST EETDST
+            EGST EGT FET FJST FJT FKST FKT FNST FNT GALT GAMT GEST GET GFT GILT GYT IOT IRKST IRKT IRT JAYT KDT KGST KGT
+            KOST KRAST KRAT LHDT LHST LIGT LINT LKT MAGST MAGT MART MAWT METDST MHT MMT MPT MSD MSK MUST MUT MVT NFT
+            NOVST NOVT NUT NZT OMSST OMST PETST PETT PGT PKST PMDT PMST PONT PWT PYST PYT RET SADT SCT SGT TAHT TFT TJT
+            TKT TMT TOT TRUT TVT ULAST ULAT UYST UYT UZST UZT VET VLAST VLAT VOLT VUT WADT WAKT WAST WDT WETDST WFT WGST
+            WGT XJT YAKST YAKT YAPT YEKST YEKT""".split("\\s+", -1));
 
     /** The names of the time zone database that the JDK leaves out, each with one that has the same rules. */
     private static final Map<String, String> ALIASES =
@@ -66,7 +77,7 @@ public final class Zones {
 
     /** The zone of {@code AT TIME ZONE}, or of a timestamp's text: an abbreviation, a region or a POSIX zone. */
     public static Zone named(String name) {
-        return find(name).orElseThrow(() -> unknown(name));
+        return find(name).orElseThrow(() -> missing(name));
     }
 
     public static Optional<Zone> find(String name) {
@@ -118,7 +129,19 @@ public final class Zones {
                         second -> rules.getOffset(Instant.ofEpochSecond(second)).getTotalSeconds());
     }
 
-    static CutlineException unknown(String name) {
+    static boolean isRareAbbreviation(String name) {
+        return RARE.contains(name.toUpperCase(Locale.ROOT));
+    }
+
+    /** The error for a name that {@link #find} does not know. */
+    static CutlineException missing(String name) {
+        return isRareAbbreviation(name)
+                ? ErrorCode.UNSUPPORTED.error(
+                        "the abbreviation ", name, " is not supported: name a region or an offset")
+                : unknown(name);
+    }
+
+    private static CutlineException unknown(String name) {
         return ErrorCode.BAD_REQUEST.error("time zone \"", name, "\" not recognized");
     }
 }

@@ -1,0 +1,31 @@
+# SQL that differed from PostgreSQL in silence
+
+**How it showed.** `repro/sql_answers_differ_from_postgres.py` and `repro/admitted_sql_differences.py` list statements that gave
+other rows than PostgreSQL 15, or an error that blamed a correct statement. Both pass now. Some 200 handwritten statements, and
+random intervals, times and patterns, each sent to both systems, found the siblings that are named below.
+
+**Causes and fixes.**
+- `Instants` lost track of a field once it became a `date`, so `at::date + interval` selected other rows in each zone. It now follows
+  dates too. It also follows a parameter through the columns of subqueries, `VALUES` and set operations, so that its offset counts.
+- JSON gave every `timestamp` a `Z`. Only one that comes from a field has it now.
+- `Typing` simplified comparisons before `GROUP BY` had found its keys and aggregates their query. That gave a false 42803, and
+  `(SELECT count(t.a = NULL))` the wrong number of rows. They are now simplified with the rest of the plan. Sibling: a key such as
+  `a BETWEEN 1 AND 2` was lost in the `AND` around it.
+- Clauses after parentheses were applied after those inside. They now join them, as in PostgreSQL: `(… LIMIT 2) ORDER BY a` sorts first.
+- `ORDER BY a COLLATE "C"` took `a` for a column of the result, and so could sort by another value. This one is new.
+- A position in `IN (TABLE w ORDER BY 1, 2)` was lifted to a parameter, and `date($1)` read its parameter as a `date`.
+- Patterns are respelled for RE2: `{04}`, `\s`, `\S`, `[:cntrl:]`. `~*` no longer takes the Kelvin sign or the long s for a letter.
+- An interval's fields could run together, so a date was read as one.
+- A `search_path` that would give names another meaning gets 0A000. So do valid times, intervals and abbreviations of zones
+  that are not read, and some rare syntax that got 42xxx. `GROUP BY ALL`, `timestamp(3) '…'` and `current_timestamp(0)` are answered.
+
+**Tests.** The last cases of `aggregates.sql`, `names.sql`, `ordering.sql`, `text.sql` and `times.sql` (`SqlCasesTest`), three in `zones.sql`
+and two methods of `TimeZonesTest`, and `SessionTest.aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused`.
+
+**Cost.** A local `timestamp` in JSON has no `Z`, in UTC too. A client that sets a path without `public`, also as it connects, is
+refused. `(… ORDER BY a) ORDER BY b` and `(… LIMIT 2) LIMIT 1` are errors, as in PostgreSQL. Some invalid times get 0A000 and not
+22007. Speed was not measured. No stored format and no message between nodes changed.
+
+**Left.** `pg_typeof(t.a)` inside an aggregate of a subquery does not count as a use of `t`. Casts to `name` and `oid` neither shorten
+nor wrap. Some text that PostgreSQL rejects is taken in its plain meaning. Some that it takes gets another error than 0A000: scraps
+such as `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM`, and settings that are unknown here (42704).
