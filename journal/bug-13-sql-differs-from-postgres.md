@@ -18,14 +18,16 @@ random intervals, times and patterns, each sent to both systems, found the sibli
 - An interval's fields could run together, so a date was read as one.
 - A `search_path` that would give names another meaning gets 0A000. So do valid times, intervals and abbreviations of zones
   that are not read, and some rare syntax that got 42xxx. `GROUP BY ALL`, `timestamp(3) '…'` and `current_timestamp(0)` are answered.
+- A `FROM` could have only 100 tables. It now has just the bound of any plan's depth. Joins of 101, 200 and 280 were run on one node.
 
 **Tests.** The last cases of `aggregates.sql`, `names.sql`, `ordering.sql`, `text.sql` and `times.sql` (`SqlCasesTest`), three in `zones.sql`
-and two methods of `TimeZonesTest`, and `SessionTest.aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused`.
+and two methods of `TimeZonesTest`, "tables" in `HostileInputTest.largeButFair`, and
+`SessionTest.aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused`.
 
 **Cost.** A local `timestamp` in JSON has no `Z`, in UTC too. A client that sets a path without `public`, also as it connects, is
 refused. `(… ORDER BY a) ORDER BY b` and `(… LIMIT 2) LIMIT 1` are errors, as in PostgreSQL. Some invalid times get 0A000 and not
 22007. Speed was not measured. No stored format and no message between nodes changed.
 
-**Left.** `pg_typeof(t.a)` inside an aggregate of a subquery does not count as a use of `t`. Casts to `name` and `oid` neither shorten
+**Left.** A plan may be 300 levels deep and a chain of `JOIN`s 250, so more tables than that still get 54001. Casts to `name` and `oid` neither shorten
 nor wrap. Some text that PostgreSQL rejects is taken in its plain meaning. Some that it takes gets another error than 0A000: scraps
 such as `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM`, and settings that are unknown here (42704).

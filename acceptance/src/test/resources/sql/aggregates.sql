@@ -60,6 +60,8 @@ SELECT id FROM sales LEFT JOIN (SELECT 1::bigint AS id) x USING (id) GROUP BY id
 SELECT qty BETWEEN 1 AND 7, count(*) FROM sales GROUP BY 1 HAVING count(*) > 1 AND qty BETWEEN 1 AND 7
 SELECT count(*) > 5 OR (paid OR qty > 3) FROM sales GROUP BY paid OR qty > 3
 SELECT (SELECT count(s.qty = NULL)) FROM sales s
+SELECT (SELECT count(pg_typeof(s.qty))) FROM sales s
+SELECT (SELECT count(s.at AT TIME ZONE NULL)) FROM sales s
 error SELECT qty = NULL FROM sales GROUP BY code
 SELECT code, count(*) FROM sales GROUP BY ALL code
 SELECT qty BETWEEN 0 AND id AND qty BETWEEN 0 AND 7 FROM sales GROUP BY qty BETWEEN 0 AND id, qty BETWEEN 0 AND 7

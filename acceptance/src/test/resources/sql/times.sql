@@ -33,7 +33,7 @@ SELECT id, at::timestamp(0), at::timestamp(2), at::timestamptz(1), '2000-01-01 0
 -- A precision, and the forms of input
 SELECT timestamp(1) '2024-01-01 00:00:00.26', timestamp(0) with time zone '2024-01-01 00:00:00.6Z', numeric(3, 1) '1.25', character varying(2) 'abc', pg_catalog.date '2024-01-01'
 SELECT current_timestamp(0) = now()::timestamptz(0), localtimestamp(2) = localtimestamp::timestamp(2)
-SELECT interval '5 3 hours', interval '1 year 1-2', interval '1h30m', interval '-1-2 +3 -4:05', interval '1 hour 3'
+SELECT interval '5 3 hours', interval '1 year 1-2', interval '1h30m', interval '-1-2 +3 -4:05', interval '1 hour 3', interval '1d+1:02'
 error SELECT '2024-10-27' - interval '1 day'
 error SELECT interval '1 2 days'
 error SELECT interval '1 day-3'

@@ -6,6 +6,7 @@ import io.cutline.core.expr.AggregateCall;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.typing.Typing;
 import io.cutline.plan.algebra.Lists;
+import io.cutline.plan.algebra.Terms;
 import io.cutline.sql.parse.Term;
 import java.util.BitSet;
 import java.util.List;
@@ -51,8 +52,7 @@ final class CallBinder {
                         binder.setting("session_authorization");
                     case "current_database/0", "current_catalog/0" -> new Expr.Literal(Type.TEXT, "cutline");
                     case "current_schema/0" -> new Expr.Literal(Type.TEXT, "public");
-                    case "pg_typeof/1" ->
-                        new Expr.Literal(Type.TEXT, args.getFirst().type().sqlName());
+                    case "pg_typeof/1" -> typeOf(args.getFirst());
                     case "current_setting/1" -> {
                         if (!(args.getFirst() instanceof Expr.Literal literal
                                 && literal.value() instanceof String setting)) {
@@ -63,6 +63,12 @@ final class CallBinder {
                     }
                     default -> null;
                 });
+    }
+
+    /** The result still reads the value's columns, since they decide which query an aggregate around it belongs to. */
+    private Expr typeOf(Expr value) {
+        Expr name = new Expr.Literal(Type.TEXT, value.type().sqlName());
+        return Terms.isConstant(value) ? name : typing.caseWhen(List.of(typing.isNull(value)), List.of(name), name);
     }
 
     /** An aggregate belongs to the innermost query whose columns it reads, which need not be the one that it is written in. */

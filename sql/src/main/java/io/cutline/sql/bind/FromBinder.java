@@ -27,7 +27,8 @@ import java.util.stream.IntStream;
 
 /** Binds one FROM clause. */
 final class FromBinder {
-    private static final int MAX_ITEMS = 100;
+    /** Each is a level of the plan, and no plan may be deeper. */
+    private static final int MAX_ITEMS = 300;
 
     /** Rows, and the names of their columns. */
     record Source(Node rows, Names names) {}

@@ -55,6 +55,7 @@ class HostileInputTest {
                 Named.of("IN", "SELECT 1 FROM orders WHERE buyer_id IN (" + list(MANY, ",", Integer::toString) + ")"),
                 Named.of("VALUES", "VALUES " + list(MANY, ",", i -> "(" + i + ")")),
                 Named.of("OR", "SELECT 1 FROM orders WHERE " + list(10_000, " OR ", i -> "buyer_id = " + i)),
+                Named.of("tables", "SELECT 1 FROM " + list(150, ", ", i -> "orders o" + i)),
                 Named.of("UNION", list(500, " UNION ", i -> "SELECT 1 FROM orders WHERE buyer_id = " + i)),
                 Named.of(
                         "IN in IN, over groups",

@@ -276,7 +276,10 @@ public final class Typing {
     private Expr build(Signature<Builtins.Form> form, List<Expr> args) {
         // AT TIME ZONE 'UTC' folds to a cast, which must not be taken for one in the session's zone.
         Expr call = zone.applyTo(form.meaning().build(form.result(), coerceEach(args, form.params())));
-        return call instanceof Expr.Call built && built.op() == Op.TIMEZONE ? Folding.foldRoot(call) : call;
+        if (!(call instanceof Expr.Call built) || built.op() != Op.TIMEZONE) {
+            return call;
+        }
+        return Folding.foldRoot(built) instanceof Expr.Call folded ? folded : foldIfConstant(built);
     }
 
     private List<Expr> coerceAll(List<Expr> exprs, Type type) {

@@ -21,19 +21,19 @@ final class IntervalText {
     /** Possessive, or a failure would try each way of splitting the digits of each field. */
     private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
 
-    /** A field ends at a blank, between a unit and a digit, or between a digit and a plus. So a date is not read as fields. */
+    /** A field ends at a blank, between a unit and a digit, or at a plus. So a date is not read as fields. */
     private static final Pattern FIELD = Pattern.compile("""
             [\\s,]* (?<sign>[+-]?) \\s*
             (?: (?<hour>\\d+) : (?<minute>\\d{1,9}) (?: : (?<second>\\d{1,9}(?:\\.\\d*)?) )?
               | (?<year>\\d+) - (?<month>\\d{1,9})
               | (?<amount>NUMBER) (?: \\s*+ (?<unit>[a-z]++) | $
                   | (?<beforeClock>(?= (?:[\\s,]++[+-]?|\\+) (?: \\d++: | NUMBER \\s*+ h(?:ours?|rs?)?(?![a-z]) ) )) ) )
-            (?: $ | (?=[\\s,]) | (?<=[a-z])(?=\\d) | (?<=\\d)(?=\\+) )
+            (?: $ | (?=[\\s,]) | (?<=[a-z])(?=\\d) | (?=\\+) )
             """.replace("NUMBER", NUMBER), Pattern.COMMENTS);
 
     /** Signs of the rarer forms that PostgreSQL reads: other ISO 8601, minutes with a fraction, a part left out, an early "ago". */
     private static final Pattern OTHER_FORM = Pattern.compile(
-            "^P[-.\\dT]|(?<![:\\d])\\d++:\\d++\\.|\\d[-:](?!\\d)|(?i)\\bago\\b.*\\d|\\d[-:]\\d++ *+[a-z+]");
+            "^P[-.\\dT]|(?<![:\\d])\\d++:\\d++\\.|\\d[-:](?!\\d)|(?i)\\bago\\b.*\\d|\\d[-:]\\d++ *+[a-z.:]");
 
     private static final Pattern ISO = Pattern.compile(
             "P(?=.)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?".replace("#", "(-?" + NUMBER + ")"));
