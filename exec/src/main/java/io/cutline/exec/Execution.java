@@ -14,6 +14,9 @@ public interface Execution extends AutoCloseable {
     /** The next rows, or empty at the end. Throws if the whole answer cannot be given. */
     Optional<Batch> next();
 
+    /** Takes back the rows that {@link #next} gave last, and gives them again. Meanwhile they are freed if the query is ended. */
+    void unread(Batch rows);
+
     /** From any thread: makes {@link #next} throw this, promptly. */
     void cancel(CutlineException reason);
 

@@ -210,6 +210,7 @@ public final class FakeSessions implements Sessions {
         private final List<Object> values;
         private final String[] words;
         private long made;
+        private Optional<Batch> unread = Optional.empty();
 
         FakeResult(FakeSession session, FakePrepared statement, List<Object> values) {
             this.session = session;
@@ -227,6 +228,11 @@ public final class FakeSessions implements Sessions {
 
         @Override
         public Optional<Batch> next() {
+            if (unread.isPresent()) {
+                Optional<Batch> again = unread;
+                unread = Optional.empty();
+                return again;
+            }
             if (words[0].equals("block")) {
                 session.block();
             }
@@ -239,6 +245,11 @@ public final class FakeSessions implements Sessions {
                                 .toList()));
             }
             return words[0].equals("rows") ? numbers() : Optional.empty();
+        }
+
+        @Override
+        public void unread(Batch rows) {
+            unread = Optional.of(rows);
         }
 
         private Optional<Batch> numbers() {

@@ -24,6 +24,11 @@ public record CopyResult(Result query, CopyFormat format) implements Result {
     }
 
     @Override
+    public void unread(Batch rows) {
+        query.unread(rows);
+    }
+
+    @Override
     public void checkpoint() {
         query.checkpoint();
     }

@@ -14,6 +14,9 @@ public interface Result extends AutoCloseable {
     /** The next rows, never none, or empty at the end. Throws if the whole answer cannot be given. */
     Optional<Batch> next();
 
+    /** As {@link Execution#unread}. The caller keeps no rows while it waits for its client, since nothing could free them. */
+    void unread(Batch rows);
+
     /**
      * Says that the client has all the rows that it asked for. As in PostgreSQL, the time until it asks again is not the
      * statement's, and each fetch gets the whole of {@code statement_timeout}.

@@ -6,6 +6,7 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Effort;
 import io.cutline.core.cpu.Priority;
+import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
@@ -228,7 +229,11 @@ final class ViewEntry {
     }
 
     private ViewRequest.Reply answered(ViewRefresh work, Execution.Reuse how, String analysis) {
-        return new ViewRequest.Answered(kept.answer().rows(), work.stats().with(how), List.of("  " + analysis));
+        List<Batch> rows = kept.answer().rows();
+        if (rows.stream().mapToLong(Batch::sizeInBytes).sum() > ViewRequest.MOST_ANSWER_BYTES) {
+            throw ErrorCode.TOO_LARGE.error("its answer has grown too large to be kept");
+        }
+        return new ViewRequest.Answered(rows, work.stats().with(how), List.of("  " + analysis));
     }
 
     /** A patch that failed has left the view half changed. */

@@ -17,6 +17,9 @@ import java.util.List;
 public record ViewRequest(Engine.Query query, Run last) {
     static final Rpc<ViewRequest, Reply> ASK = Rpc.of("reuse.ask", Rpc.Lane.QUERY, ViewRequest.class, Reply.class);
 
+    /** Sending a longer answer costs about as much as computing it. */
+    static final long MOST_ANSWER_BYTES = 8 << 20;
+
     /**
      * @param cost as {@code ViewCosts} reckons it
      * @param writes that its cut held

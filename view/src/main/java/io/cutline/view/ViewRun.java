@@ -9,18 +9,15 @@ import io.cutline.exec.Engine;
 import io.cutline.exec.Execution;
 import io.cutline.exec.exchange.RemoteWork;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One query with the cache on. It takes a whole answer from the owner, or else runs in the ordinary way and is noted. */
 final class ViewRun implements Execution {
-    /** Sending a longer answer costs about as much as computing it. */
-    private static final long MOST_ANSWER_BYTES = 8 << 20;
-
     /** A silent owner is waited for this long, or for half of what the query took without it. */
     private static final Duration LEAST_PATIENCE = Duration.ofMillis(50);
 
@@ -35,11 +32,14 @@ final class ViewRun implements Execution {
     /** Completes if the query is cancelled before the owner has answered or been given up. */
     private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
 
-    private Optional<BoundQuery> bound = Optional.empty();
-    private Execution plain;
+    /** Empty if its answer cannot be kept. */
+    private Optional<Integer> localHash = Optional.empty();
+
+    /** The owner's answer on its way, or else the ordinary run. */
+    private Execution source;
+
     private CutlineException cancelled;
-    private volatile ViewRequest.Answered answered;
-    private Iterator<Batch> answer;
+    private boolean reused;
     private List<String> notes = List.of();
     private long plainSinceNanos;
     private long plainBytes;
@@ -57,46 +57,67 @@ final class ViewRun implements Execution {
             start();
         }
         throwIfCancelled();
-        if (answer != null) {
-            return answer.hasNext() ? Optional.of(answer.next()) : Optional.empty();
-        }
-        Optional<Batch> rows = plain.next();
-        if (rows.isEmpty()) {
-            bound.ifPresent(this::note);
-        } else if (plainBytes <= MOST_ANSWER_BYTES) {
+        Optional<Batch> rows = source.next();
+        if (reused) {
+            return rows;
+        } else if (rows.isEmpty()) {
+            localHash.ifPresent(this::note);
+        } else if (plainBytes <= ViewRequest.MOST_ANSWER_BYTES) {
             plainBytes += rows.get().sizeInBytes();
         }
         return rows;
     }
 
-    private void start() {
-        bound = bind();
-        Optional<ViewRequest.Run> last = bound.flatMap(known -> engine.sightings.last(known.localHash()));
-        if (last.isPresent()) {
-            String owner = engine.owners
-                    .of(bound.orElseThrow())
-                    .orElse(engine.host.transport().self());
-            long askedNanos = engine.host.scheduler().nanoTime();
-            switch (ask(owner, new ViewRequest(bound.orElseThrow().query(), last.get()))) {
-                case ViewRequest.Answered rows -> {
-                    long nowNanos = engine.host.scheduler().nanoTime();
-                    if (!engine.settings.eager()) {
-                        engine.sightings.noteAnswer(bound.orElseThrow().localHash(), nowNanos - askedNanos, nowNanos);
-                    }
-                    answered = rows;
-                    answer = rows.rows().iterator();
-                    notes = Stream.concat(
-                                    Stream.of("Reuse on " + owner + ": "
-                                            + rows.stats().reuse()),
-                                    rows.analysis().stream())
-                            .toList();
-                    return;
-                }
-                case ViewRequest.Declined(String why) -> notes = List.of("No reuse on " + owner + ": " + why);
-            }
+    @Override
+    public void unread(Batch rows) {
+        if (!reused && plainBytes <= ViewRequest.MOST_ANSWER_BYTES) {
+            plainBytes -= rows.sizeInBytes();
         }
-        plainSinceNanos = engine.host.scheduler().nanoTime();
-        startPlain();
+        source.unread(rows);
+    }
+
+    private void start() {
+        Optional<BoundQuery> bound = bind();
+        localHash = bound.map(BoundQuery::localHash);
+        localHash.flatMap(engine.sightings::last).ifPresent(last -> tryToReuse(bound.orElseThrow(), last));
+        if (!reused) {
+            plainSinceNanos = engine.host.scheduler().nanoTime();
+            readFrom(() -> engine.plain.start(query));
+        }
+    }
+
+    private void tryToReuse(BoundQuery bound, ViewRequest.Run last) {
+        String owner = engine.owners.of(bound).orElse(engine.host.transport().self());
+        long askedNanos = engine.host.scheduler().nanoTime();
+        switch (ask(owner, new ViewRequest(bound.query(), last))) {
+            case ViewRequest.Answered answer -> {
+                long nowNanos = engine.host.scheduler().nanoTime();
+                if (!engine.settings.eager()) {
+                    engine.sightings.noteAnswer(localHash.orElseThrow(), nowNanos - askedNanos, nowNanos);
+                }
+                deliver(owner, answer);
+            }
+            case ViewRequest.Declined(String why) -> noteNoReuse(owner, why);
+        }
+    }
+
+    /** Where there is no room for the whole answer, there may be for the ordinary run, which can also wait for it. */
+    private void deliver(String owner, ViewRequest.Answered answer) {
+        try {
+            readFrom(() -> engine.plain.deliver(answer.rows(), answer.stats()));
+            reused = true;
+            notes = Stream.concat(
+                            Stream.of(
+                                    "Reuse on " + owner + ": " + answer.stats().reuse()),
+                            answer.analysis().stream())
+                    .toList();
+        } catch (CutlineException e) {
+            noteNoReuse(owner, e.getMessage());
+        }
+    }
+
+    private void noteNoReuse(String owner, String why) {
+        notes = List.of("No reuse on " + owner + ": " + why);
     }
 
     private Optional<BoundQuery> bind() {
@@ -108,9 +129,9 @@ final class ViewRun implements Execution {
         }
     }
 
-    private synchronized void startPlain() {
+    private synchronized void readFrom(Supplier<Execution> starting) {
         throwIfCancelled();
-        plain = engine.plain.start(query);
+        source = starting.get();
     }
 
     /**
@@ -140,14 +161,12 @@ final class ViewRun implements Execution {
         }
     }
 
-    private void note(BoundQuery known) {
-        if (plainBytes <= MOST_ANSWER_BYTES) {
+    private void note(int hash) {
+        if (plainBytes <= ViewRequest.MOST_ANSWER_BYTES) {
             long nowNanos = engine.host.scheduler().nanoTime();
-            long cost = ViewCosts.of(plain.stats(), query.indices().size());
+            long cost = ViewCosts.of(source.stats(), query.indices().size());
             engine.sightings.note(
-                    known.localHash(),
-                    new ViewRequest.Run(cost, nowNanos - plainSinceNanos, Numbers.writes(query)),
-                    nowNanos);
+                    hash, new ViewRequest.Run(cost, nowNanos - plainSinceNanos, Numbers.writes(query)), nowNanos);
         }
     }
 
@@ -161,37 +180,31 @@ final class ViewRun implements Execution {
     public synchronized void cancel(CutlineException reason) {
         cancelled = cancelled == null ? reason : cancelled;
         cancellation.complete(null);
-        if (plain != null) {
-            plain.cancel(reason);
+        if (source != null) {
+            source.cancel(reason);
         }
     }
 
     @Override
     public synchronized long heldBytes() {
-        if (answered != null) {
-            return answered.rows().stream().mapToLong(Batch::sizeInBytes).sum();
-        }
-        return plain == null ? 0 : plain.heldBytes();
+        return source == null ? 0 : source.heldBytes();
     }
 
     @Override
     public synchronized Stats stats() {
-        if (answered != null) {
-            return answered.stats();
-        }
-        return plain == null ? Stats.NONE : plain.stats();
+        return source == null ? Stats.NONE : source.stats();
     }
 
     @Override
     public List<String> analysis() {
-        return Stream.concat((answered == null ? plain.analysis() : engine.explain(query)).stream(), notes.stream())
+        return Stream.concat((reused ? engine.explain(query) : source.analysis()).stream(), notes.stream())
                 .toList();
     }
 
     @Override
     public synchronized void close() {
-        if (plain != null) {
-            plain.close();
+        if (source != null) {
+            source.close();
         }
         cancel(ErrorCode.CANCELLED.error("the query was closed"));
     }

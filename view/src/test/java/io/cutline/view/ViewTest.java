@@ -103,6 +103,48 @@ class ViewTest {
     }
 
     @Test
+    void anAnswerThatLiesIdleIsChargedUntilItHasGoneToDisk() throws IOException {
+        start();
+        Plan notes = createNotes(10_000);
+        ask(notes);
+        assertThat(ask(notes).reuse()).isEqualTo(Reuse.BUILT);
+        try (Execution cursor = cluster.repeat(ASKER, notes, List.of(), cluster.cut())) {
+            int first = cursor.next().orElseThrow().rows();
+            assertThat(cursor.stats().reuse()).isEqualTo(Reuse.UNCHANGED);
+            ChildPool queries = cluster.engine(ASKER).pool().child(MemoryUse.QUERIES);
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(queries.usedBytes())
+                            .isEqualTo(cursor.heldBytes())
+                            .isBetween(1L, 128L << 10));
+            assertThat(TestCluster.rows(cursor)).hasSize(300 - first);
+        }
+    }
+
+    @Test
+    void anAnswerThatHasGrownTooLargeIsRunInFull() throws IOException {
+        start();
+        Plan notes = createNotes(10);
+        ask(notes);
+        assertThat(ask(notes).reuse()).isEqualTo(Reuse.BUILT);
+        loadNotes(30_000);
+        assertThat(ask(notes).reuse()).isEqualTo(Reuse.NONE);
+    }
+
+    private Plan createNotes(int length) throws IOException {
+        cluster.create("notes", Plans.MAPPING, 3, 65_000);
+        loadNotes(length);
+        return Plans.scan("notes", 300);
+    }
+
+    private void loadNotes(int length) throws IOException {
+        cluster.write(
+                "notes",
+                IntStream.range(0, 300)
+                        .mapToObj(id -> cluster.put("notes", "" + id, List.of(id + "x".repeat(length), id)))
+                        .toList());
+    }
+
+    @Test
     void aRepeatReadsOnlyTheChangesAndShipsOnlyTheKeysThatChanged() throws IOException {
         start();
         assertThat(ask(COUNT).keysPushed()).isEqualTo(50);

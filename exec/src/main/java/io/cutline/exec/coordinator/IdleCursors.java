@@ -1,5 +1,6 @@
 package io.cutline.exec.coordinator;
 
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.settings.NodeSetting;
@@ -22,7 +23,17 @@ final class IdleCursors {
     /** Idle cursors can count on this share of the memory for queries. Memory counts as short beyond it. */
     private static final int SHARE = 4;
 
-    private final Set<QueryRun> idle = ConcurrentHashMap.newKeySet();
+    /** A query with a reader. */
+    interface Cursor {
+        long heldBytes();
+
+        /** Gives back what it can at once, without waiting for any lock of its own. It is cancelled next. */
+        void evict(CutlineException reason);
+
+        void cancel(CutlineException reason);
+    }
+
+    private final Set<Cursor> idle = ConcurrentHashMap.newKeySet();
     private final ChildPool queries;
     private final Executor executor;
 
@@ -37,7 +48,7 @@ final class IdleCursors {
         return queries.usedBytes() > shareBytes() ? PATIENCE_WHEN_SHORT : PATIENCE;
     }
 
-    void mark(QueryRun run, boolean isIdle) {
+    void mark(Cursor run, boolean isIdle) {
         if (isIdle) {
             idle.add(run);
         } else {
@@ -54,7 +65,7 @@ final class IdleCursors {
     }
 
     private void endLargest(long wantedBytes) {
-        record Held(QueryRun run, long bytes) {}
+        record Held(Cursor run, long bytes) {}
         List<Held> largestFirst = idle.stream()
                 .map(run -> new Held(run, run.heldBytes()))
                 .sorted(Comparator.comparingLong(Held::bytes).reversed())
@@ -65,12 +76,13 @@ final class IdleCursors {
             Held held = each.next();
             if (idle.remove(held.run)) {
                 left -= held.bytes;
-                // The caller may hold the lock of another query, so all but the accounts is left to another thread.
-                held.run.closeAccounts();
-                executor.execute(() -> held.run.cancel(ErrorCode.OUT_OF_MEMORY.error(
+                CutlineException reason = ErrorCode.OUT_OF_MEMORY.error(
                         "the cursor was closed while it lay idle: idle cursors held more than a quarter of ",
                         NodeSetting.NODE_QUERY_MEMORY.key(),
-                        ", and running queries needed it")));
+                        ", and running queries needed it");
+                // The caller may hold the lock of another query, so all but the memory is left to another thread.
+                held.run.evict(reason);
+                executor.execute(() -> held.run.cancel(reason));
             }
         }
     }

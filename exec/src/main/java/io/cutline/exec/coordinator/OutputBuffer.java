@@ -20,13 +20,16 @@ import java.util.function.BooleanSupplier;
  * <p>A reader that leaves rows waiting for a while is idle. The rows then go to a {@link Spool} on disk, and the query runs on
  * into it for long enough to finish the page or the sort that it has in hand, and so to free that. A scan then {@linkplain
  * #awaitReader waits} with no page at all.
+ *
+ * <p>What the reader has in hand can be neither spooled nor taken from it. So it gets small pieces, and each stays charged until
+ * the reader has let go of it, even if the query has failed.
  */
 final class OutputBuffer {
     private static final int MOST_BATCHES = 4;
     private static final long MOST_BYTES = 4L * Batch.TARGET_BYTES;
 
-    /** A reader keeps the batch that it is in the middle of, and many never get beyond the first. */
-    private static final long FIRST_BATCH_BYTES = 64 << 10;
+    /** A batch of more than twice this size is handed over in pieces of this size. */
+    private static final long PIECE_BYTES = 64 << 10;
 
     /** A row is held, and written out whole into a buffer that doubles. */
     private static final int COPIES_OF_A_ROW = 3;
@@ -61,9 +64,11 @@ final class OutputBuffer {
     /** What is charged for the batch that the reader has. */
     private long takenBytes;
 
+    /** That batch, if the reader has given it back. */
+    private Batch unread;
+
     private long takenAtNanos = System.nanoTime();
     private volatile boolean readerIdle;
-    private boolean begun;
     private boolean ended;
     private CutlineException failure;
 
@@ -76,35 +81,38 @@ final class OutputBuffer {
 
     /** @param beforeWaiting run if the reader is behind */
     void put(Batch batch, Runnable beforeWaiting) {
-        long bytes = batch.sizeInBytes();
-        boolean first = !begun;
-        begun |= batch.rows() > 0;
-        if (first && bytes > 2 * FIRST_BATCH_BYTES && batch.rows() > 1) {
-            int head = (int) Math.max(1, batch.rows() * FIRST_BATCH_BYTES / bytes);
-            put(batch.slice(0, head), beforeWaiting);
-            put(batch.slice(head, batch.rows()), beforeWaiting);
-        } else if (bytes <= MOST_BYTES) {
-            put(new Charged(batch, bytes), beforeWaiting);
-        } else {
-            for (Batch piece : batch.split(MOST_BYTES)) {
-                put(new Charged(piece, chargeFor(piece)), beforeWaiting);
+        for (Batch part : batch.split(MOST_BYTES)) {
+            List<Charged> pieces = piecesOf(part);
+            while (!offer(pieces)) {
+                beforeWaiting.run();
+                await(this::hasRoom);
+            }
+            if (readerIdle) {
+                spoolBatches();
             }
         }
+    }
+
+    /** Takes a whole answer without waiting, or throws if there is no memory for it. */
+    void fill(List<Batch> answer) {
+        change(() -> {
+            answer.forEach(batch -> add(piecesOf(batch)));
+            ended = true;
+        });
+    }
+
+    private static List<Charged> piecesOf(Batch rows) {
+        long bytes = rows.sizeInBytes();
+        return bytes <= 2 * PIECE_BYTES
+                ? List.of(new Charged(rows, bytes))
+                : rows.split(PIECE_BYTES).stream()
+                        .map(piece -> new Charged(piece, chargeFor(piece)))
+                        .toList();
     }
 
     private static long chargeFor(Batch rows) {
         long bytes = rows.sizeInBytes();
         return bytes > MOST_BYTES ? bytes * COPIES_OF_A_ROW : bytes;
-    }
-
-    private void put(Charged batch, Runnable beforeWaiting) {
-        while (!offer(batch)) {
-            beforeWaiting.run();
-            await(this::hasRoom);
-        }
-        if (readerIdle) {
-            spoolBatches();
-        }
     }
 
     private boolean hasRoom() {
@@ -113,20 +121,24 @@ final class OutputBuffer {
                 && (spooled.isEmpty() || (readerIdle && spool.hasRoom()));
     }
 
-    private boolean offer(Charged batch) {
+    private boolean offer(List<Charged> pieces) {
         lock.lock();
         try {
             throwIfFailed();
             if (!hasRoom()) {
                 return false;
             }
-            memory.add(batch.bytes());
-            batches.add(batch);
+            add(pieces);
             changed.signalAll();
             return true;
         } finally {
             lock.unlock();
         }
+    }
+
+    private void add(List<Charged> pieces) {
+        memory.add(pieces.stream().mapToLong(Charged::bytes).sum());
+        batches.addAll(pieces);
     }
 
     boolean isReaderIdle() {
@@ -211,8 +223,12 @@ final class OutputBuffer {
         Spool.Block block;
         lock.lock();
         try {
-            memory.add(-takenBytes);
-            takenBytes = 0;
+            if (unread != null) {
+                Batch again = unread;
+                unread = null;
+                return Optional.of(again);
+            }
+            releaseTaken();
             setReaderIdle(false);
             changed.signalAll();
             while (failure == null && spooled.isEmpty() && batches.isEmpty() && !ended) {
@@ -233,6 +249,25 @@ final class OutputBuffer {
             lock.unlock();
         }
         return Optional.of(takeSpooled(block));
+    }
+
+    /** The reader gives back the batch that it took last, to take it again later. A failure can then free it. */
+    void unread(Batch rows) {
+        change(() -> {
+            if (failure == null) {
+                unread = rows;
+            } else {
+                releaseTaken();
+            }
+        });
+    }
+
+    /** For the reader, once it has let go of the batch that it took last. */
+    void releaseTaken() {
+        change(() -> {
+            memory.add(-takenBytes);
+            takenBytes = 0;
+        });
     }
 
     private Batch takeSpooled(Spool.Block block) {
@@ -256,9 +291,13 @@ final class OutputBuffer {
     /** For the query's thread, which stays for as long as there are rows to spool or a file to delete. */
     void end() {
         change(() -> ended = true);
-        if (spool.isOpen() || memory.used() > 2 * FIRST_BATCH_BYTES) {
+        if (mayHaveToSpool()) {
             awaitReader();
         }
+    }
+
+    boolean mayHaveToSpool() {
+        return spool.isOpen() || memory.used() > 2 * PIECE_BYTES;
     }
 
     /** For the query's thread, as it leaves. */
@@ -273,10 +312,26 @@ final class OutputBuffer {
                 failure = cause;
                 batches.clear();
                 spooled.clear();
-                memory.close();
+                takenBytes = unread == null ? takenBytes : 0;
+                unread = null;
+                memory.set(takenBytes);
                 setReaderIdle(false);
             }
         });
+    }
+
+    /**
+     * For a query that is about to be failed, and whose memory is needed at once. The caller may hold another buffer's lock, so it
+     * does not wait for this one's.
+     */
+    void failIfFree(CutlineException cause) {
+        if (!lock.isHeldByCurrentThread() && lock.tryLock()) {
+            try {
+                fail(cause);
+            } finally {
+                lock.unlock();
+            }
+        }
     }
 
     private void setReaderIdle(boolean idle) {

@@ -5,6 +5,7 @@ import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.cpu.Priority;
+import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
@@ -163,6 +164,11 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 new Pipeline(new Pipeline.Scan(index, spec, List.of(), Optional.empty(), Optional.empty()), List.of());
         return new QueryRun(
                 coordinator, query, coordinator.bigQueries().forQuery(), _ -> new PhysicalPlan(List.of(), pipeline));
+    }
+
+    /** Gives rows that are already known as a query would. Throws if there is no memory for them. */
+    public Execution deliver(List<Batch> rows, Execution.Stats stats) {
+        return new Delivery(coordinator, rows, stats);
     }
 
     /** About how many rows a query without parameters would give. */

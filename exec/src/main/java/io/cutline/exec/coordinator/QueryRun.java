@@ -8,14 +8,12 @@ import io.cutline.core.cpu.Task;
 import io.cutline.core.data.Batch;
 import io.cutline.core.memory.Memory;
 import io.cutline.exec.Engine;
-import io.cutline.exec.Execution;
 import io.cutline.exec.admission.Permit;
 import io.cutline.exec.operator.RowCollector;
 import io.cutline.exec.operator.Sink;
 import io.cutline.exec.spill.Spill;
 import io.cutline.plan.physical.PhysicalPlan;
 import io.cutline.plan.physical.ShardCursor;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -27,15 +25,12 @@ import java.util.stream.Stream;
  *
  * <p>Until it has given a row, a query that finds memory short may drop all that it holds, queue, and start over at the same cut.
  */
-final class QueryRun implements Execution, OutputBuffer.Owner {
-    private final Coordinator coordinator;
+final class QueryRun extends BufferedExecution {
     private final Engine.Query query;
     private final Permit place;
     private final Function<Subqueries, PhysicalPlan> planner;
     private final QueryControl control = new QueryControl();
     private final Task task = new Task(CpuScheduler.inheritedPriority());
-    private final Memory outputMemory;
-    private final OutputBuffer output;
     private volatile Attempt attempt;
     private boolean started;
     private boolean answering;
@@ -43,14 +38,10 @@ final class QueryRun implements Execution, OutputBuffer.Owner {
     private boolean lowMemory;
 
     QueryRun(Coordinator coordinator, Engine.Query query, Permit place, Function<Subqueries, PhysicalPlan> planner) {
-        this.coordinator = coordinator;
+        super(coordinator);
         this.query = query;
         this.place = place;
         this.planner = planner;
-        outputMemory = coordinator.accounts().get();
-        Spool spool = new Spool(
-                coordinator.spillFolder().forQuery(coordinator.settings().spill()));
-        output = new OutputBuffer(outputMemory, spool, this);
         attempt = new Attempt(Stats.NONE);
     }
 
@@ -110,29 +101,19 @@ final class QueryRun implements Execution, OutputBuffer.Owner {
 
     @Override
     public void cancel(CutlineException reason) {
-        output.fail(reason);
+        super.cancel(reason);
         control.cancel(reason);
     }
 
     @Override
     public long heldBytes() {
-        return attempt.memory.used() + outputMemory.used();
+        return attempt.memory.used() + super.heldBytes();
     }
 
-    /** For a query that is about to be cancelled, and whose memory is needed at once. */
-    void closeAccounts() {
+    @Override
+    public void evict(CutlineException reason) {
+        super.evict(reason);
         attempt.memory.close();
-        outputMemory.close();
-    }
-
-    @Override
-    public Duration patience() {
-        return coordinator.idleCursors().patience();
-    }
-
-    @Override
-    public void setReaderIdle(boolean idle) {
-        coordinator.idleCursors().mark(this, idle);
     }
 
     boolean isReaderIdle() {
@@ -157,11 +138,6 @@ final class QueryRun implements Execution, OutputBuffer.Owner {
     @Override
     public List<String> analysis() {
         return attempt.analysis.get();
-    }
-
-    @Override
-    public void close() {
-        cancel(ErrorCode.CANCELLED.error("the query was closed"));
     }
 
     private final class Attempt {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Batch;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.memory.MemoryUse;
@@ -144,6 +145,33 @@ class IdleCursorsTest {
         reader.read(keys / 3);
         awaitIdleWithAtMost(NODE_BYTES);
         assertThat(reader.all().stream().sorted().toList()).isEqualTo(EVERY_NUMBER.subList(0, keys));
+    }
+
+    @Test
+    void aReaderGetsSmallPiecesOfWideBatches() throws IOException {
+        start(1 << 30, 65_000);
+        cluster.create("wide", Plans.MAPPING, 3, 65_000);
+        cluster.load(
+                "wide",
+                IntStream.range(0, 3_000)
+                        .mapToObj(i -> List.<Object>of(i + "x".repeat(2_000), i))
+                        .toList());
+        Reader reader = new Reader(scan("wide", ROWS)).read(100);
+        assertThat(reader.execution.next().orElseThrow().sizeInBytes()).isLessThanOrEqualTo(128 << 10);
+        awaitIdleWithAtMost(LITTLE_BYTES);
+    }
+
+    @Test
+    void rowsStayChargedAfterACancelUntilTheReaderLetsGoOfThem() throws IOException {
+        start(1 << 30, 65_000);
+        Execution execution = new Reader(scan("rows", ROWS)).execution;
+        Batch inHand = execution.next().orElseThrow();
+        execution.unread(inHand);
+        assertThat(execution.next()).containsSame(inHand);
+        execution.cancel(ErrorCode.CANCELLED.error("it lay idle"));
+        await().until(() -> execution.heldBytes() == inHand.sizeInBytes());
+        execution.unread(inHand);
+        assertThat(execution.heldBytes()).isZero();
     }
 
     @Test

@@ -21,6 +21,9 @@ final class Cursor implements AutoCloseable {
     private int position;
     private boolean ended;
 
+    /** If so, the result has the batch that the position is in. */
+    private boolean suspended;
+
     Cursor(Result result, Formats formats) {
         this.result = result;
         this.formats = formats;
@@ -40,6 +43,10 @@ final class Cursor implements AutoCloseable {
             replica(replica, out, zone, checkpoint);
             return;
         }
+        if (suspended) {
+            batch = result.next().orElseThrow();
+            suspended = false;
+        }
         long sent = 0;
         while (sent < limit && hasRows(checkpoint)) {
             int count = (int) Math.min(batch.rows() - position, limit - sent);
@@ -50,6 +57,9 @@ final class Cursor implements AutoCloseable {
         if (ended) {
             out.commandComplete(result.tag(sent));
         } else {
+            result.unread(batch);
+            batch = NO_ROWS;
+            suspended = true;
             result.suspend();
             out.signal(Output.Signal.PORTAL_SUSPENDED);
         }
@@ -82,10 +92,11 @@ final class Cursor implements AutoCloseable {
     private boolean hasRows(Runnable checkpoint) {
         while (position == batch.rows() && !ended) {
             checkpoint.run();
+            batch = NO_ROWS;
+            position = 0;
             Optional<Batch> next = result.next();
             ended = next.isEmpty();
             batch = next.orElse(NO_ROWS);
-            position = 0;
         }
         return !ended;
     }

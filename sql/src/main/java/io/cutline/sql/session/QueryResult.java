@@ -32,6 +32,13 @@ final class QueryResult implements Result {
      * @param answered is run if it reaches the end of its rows
      */
     record Run(Execution execution, Snapshot snapshot, Runnable answered) implements AutoCloseable {
+        /** From any thread. The cut goes too, since the client of a forgotten cursor may never come back to close it. */
+        void cancel(CutlineException reason) {
+            try (snapshot) {
+                execution.cancel(reason);
+            }
+        }
+
         @Override
         public void close() {
             try (snapshot) {
@@ -58,7 +65,7 @@ final class QueryResult implements Result {
         this.columns = columns;
         this.watch = watch;
         this.owner = owner;
-        watch.onCancel(run.execution()::cancel);
+        watch.onCancel(run::cancel);
     }
 
     @Override
@@ -92,6 +99,11 @@ final class QueryResult implements Result {
             owner.failed();
             throw CutlineException.of(e);
         }
+    }
+
+    @Override
+    public void unread(Batch rows) {
+        run.execution().unread(rows);
     }
 
     @Override
@@ -132,7 +144,7 @@ final class QueryResult implements Result {
             run = rerun.get().orElseThrow(() -> e);
             rerun = NO_RERUN;
             failed.close();
-            watch.onCancel(run.execution()::cancel);
+            watch.onCancel(run::cancel);
             return run.execution().next();
         }
     }

@@ -7,9 +7,10 @@ import io.cutline.sql.CutReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * What one statement reads at. The cut stays readable until this is closed.
+ * What one statement reads at. The cut stays readable until this is closed, by any thread and any number of times.
  *
  * @param report empty if the statement names no index
  */
@@ -19,7 +20,16 @@ record Snapshot(Optional<CutReport> report, Runnable release) implements AutoClo
     private static final Cut NO_CUT = new Cut(0, Map.of());
 
     Snapshot(CutLease lease, List<IndexInfo> indices, Runnable release) {
-        this(Optional.of(new CutReport(lease.cut(), lease.ageMillis(), indices)), release);
+        this(Optional.of(new CutReport(lease.cut(), lease.ageMillis(), indices)), once(release));
+    }
+
+    private static Runnable once(Runnable action) {
+        AtomicBoolean done = new AtomicBoolean();
+        return () -> {
+            if (!done.getAndSet(true)) {
+                action.run();
+            }
+        };
     }
 
     Cut cut() {

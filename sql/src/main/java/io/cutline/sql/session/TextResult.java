@@ -58,6 +58,11 @@ final class TextResult implements Result {
     }
 
     @Override
+    public void unread(Batch rows) {
+        unread = Optional.of(rows);
+    }
+
+    @Override
     public String tag(long rowsSent) {
         return tag;
     }

@@ -226,6 +226,11 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
             }
 
             @Override
+            public void unread(Batch last) {
+                given--;
+            }
+
+            @Override
             public void cancel(CutlineException reason) {
                 rows.completeExceptionally(reason);
             }

@@ -312,6 +312,7 @@ class SessionTest {
         Result forgotten = session.run(QUERY).next();
         forgotten.suspend();
         node.pass(Duration.ofMinutes(10));
+        assertThat(node.leases).hasValue(0);
         assertThatThrownBy(forgotten::next).hasMessageContaining("cutline.idle_cursor_timeout");
     }
 
