@@ -9,9 +9,10 @@ import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
-/** Writes an expression much as SQL would, for people to read. Long lists are cut short. */
+/** Writes an expression much as SQL would, for people to read. Long lists and constants are cut short. */
 public final class ExprPrinter {
     private static final int MAX_LIST_ITEMS = 8;
+    private static final int MAX_CONSTANT_LENGTH = 200;
 
     private final IntFunction<String> names;
 
@@ -39,8 +40,14 @@ public final class ExprPrinter {
         if (value == null || type == Type.BOOLEAN) {
             return String.valueOf(value).toUpperCase(Locale.ROOT);
         }
-        String text = TextFormat.format(type, value);
+        String text = shortened(TextFormat.format(type, value));
         return type.isNumber() ? text : "'" + text.replace("'", "''") + "'";
+    }
+
+    private static String shortened(String text) {
+        return text.length() <= 2 * MAX_CONSTANT_LENGTH
+                ? text
+                : text.substring(0, text.offsetByCodePoints(0, MAX_CONSTANT_LENGTH)) + "...";
     }
 
     private String call(Expr.Call call) {

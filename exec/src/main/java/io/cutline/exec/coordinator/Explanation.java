@@ -123,7 +123,7 @@ final class Explanation {
                     tableColumns.get(key.table()).get(source),
                     key.table() + 1,
                     reportOf(scan)
-                            .map(report -> travel(report.keys, key, settings.maxTermsCount()))
+                            .map(report -> travel(report, key, settings.maxTermsCount()))
                             .orElseGet(() -> expectedTravel(scan, split, key, settings.maxTermsCount()))));
         }
         if (reports.isPresent()) {
@@ -156,14 +156,12 @@ final class Explanation {
         return format("about %,.0f keys, sent once to each worker %s", keys, way);
     }
 
-    private static String travel(SentKeys sent, KeyFilter key, int cap) {
-        SentKeys.Filter filter = sent.filters().get(key);
+    private static String travel(ScanReport sent, KeyFilter key, int cap) {
+        ScanReport.FilterSize filter = sent.filters.get(key);
         if (filter != null) {
-            return format(
-                    "keys=%,d in a filter of %,d bytes, rechecked at the join",
-                    filter.keys(), filter.bits().sizeInBytes());
+            return format("keys=%,d in a filter of %,d bytes, rechecked at the join", filter.keys(), filter.bytes());
         }
-        Integer count = sent.lists().get(key);
+        Integer count = sent.lists.get(key);
         return count == null
                 ? "not sent, but checked at the join"
                 : format("keys=%,d in exact batches=%,d", count, Math.ceilDiv(count, cap));

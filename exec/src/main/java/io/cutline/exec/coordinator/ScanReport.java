@@ -2,16 +2,23 @@ package io.cutline.exec.coordinator;
 
 import io.cutline.core.data.Batch;
 import io.cutline.exec.task.Traffic;
+import io.cutline.plan.physical.KeyFilter;
 import io.cutline.plan.physical.Pipeline;
 import io.cutline.plan.physical.StageSplit;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
-/** What one scan of a query did. The query's thread writes it, and any thread may read it. */
+/** What one scan of a query did. The query's thread writes it, and any thread may read it. It outlives the scan's charge, so it keeps no keys. */
 final class ScanReport {
+    record FilterSize(int keys, long bytes) {}
+
     final Pipeline.Scan scan;
     final StageSplit split;
-    final SentKeys keys;
+    final Map<KeyFilter, Integer> lists;
+    final Map<KeyFilter, FilterSize> filters = new HashMap<>();
+    final long keysSent;
     private volatile Supplier<Traffic> traffic = () -> Traffic.NONE;
     private final AtomicLong rows = new AtomicLong();
     private final long startNanos = System.nanoTime();
@@ -20,7 +27,11 @@ final class ScanReport {
     ScanReport(Pipeline.Scan scan, StageSplit split, SentKeys keys) {
         this.scan = scan;
         this.split = split;
-        this.keys = keys;
+        lists = keys.lists();
+        keys.filters()
+                .forEach((key, filter) -> filters.put(
+                        key, new FilterSize(filter.keys(), filter.bits().sizeInBytes())));
+        keysSent = keys.total();
     }
 
     /** A scan has a new exchange each time that it goes on after a pause. */
@@ -33,7 +44,10 @@ final class ScanReport {
         rows.addAndGet(batch.rows());
     }
 
+    /** Lets go of the exchange, which has the whole fragment. */
     void ended() {
+        Traffic total = traffic();
+        traffic = () -> total;
         endNanos = System.nanoTime();
     }
 

@@ -339,7 +339,7 @@ final class Scans implements PhysicalPlanner.Counts {
         for (ScanReport report : reports) {
             Traffic traffic = report.traffic();
             docsVisited.merge(report.scan.index(), traffic.docsVisited(), Long::sum);
-            keys += report.keys.total();
+            keys += report.keysSent;
             bytes += traffic.bytesSent() + traffic.bytesReceived();
             retries += traffic.retries();
             hedges += traffic.hedges();

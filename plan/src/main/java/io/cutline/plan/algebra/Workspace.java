@@ -7,6 +7,7 @@ import io.cutline.core.expr.Expr;
 import io.cutline.core.expr.Expr.Ref;
 import io.cutline.core.expr.Exprs;
 import io.cutline.core.expr.typing.Instants;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,14 +20,16 @@ import java.util.Set;
 /** The variables of one statement, and its subqueries. Until it is joined, a subquery is a variable in an expression. */
 public final class Workspace {
     private static final int MAX_VARIABLES = 200_000;
+    private static final int MAX_OUTER_READS = 4_000_000;
 
     private final Map<Integer, Subquery> subqueries = new HashMap<>();
-    private final IdentityHashMap<Node, BitSet> reads = new IdentityHashMap<>();
+    private final IdentityHashMap<Node, int[]> reads = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> fragile = new IdentityHashMap<>();
     private final IdentityHashMap<Node, Boolean> repeatable = new IdentityHashMap<>();
     private final Set<Node> pinned = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Instants instants = new Instants();
     private int variables;
+    private long outerReads;
 
     public Instants instants() {
         return instants;
@@ -127,16 +130,33 @@ public final class Workspace {
         return pinned.contains(node);
     }
 
-    /** The variables of enclosing queries that a tree reads. The caller must not change the set. */
+    /** The variables of enclosing queries that a tree reads. */
     BitSet reads(Node node) {
-        BitSet known = reads.get(node);
+        BitSet read = new BitSet();
+        for (int variable : listOfReads(node)) {
+            read.set(variable);
+        }
+        return read;
+    }
+
+    /** Kept as a list, since a set takes a bit for each variable below its last, however few it holds. */
+    private int[] listOfReads(Node node) {
+        int[] known = reads.get(node);
         if (known == null) {
-            known = Terms.variables(node.expressions());
+            BitSet read = Terms.variables(node.expressions());
             for (Node input : node.inputs()) {
-                known.andNot(Terms.variables(input.columns()));
+                read.andNot(Terms.variables(input.columns()));
             }
             for (Node input : node.inputs()) {
-                known.or(reads(input));
+                Arrays.stream(listOfReads(input)).forEach(read::set);
+            }
+            known = read.stream().toArray();
+            outerReads += known.length;
+            if (outerReads > MAX_OUTER_READS) {
+                throw ErrorCode.TOO_COMPLEX.error(
+                        "the steps of the statement's subqueries read more than ",
+                        MAX_OUTER_READS,
+                        " outer columns in all");
             }
             reads.put(node, known);
         }

@@ -22,7 +22,7 @@ final class QueryParser {
 
     private final Tokens tokens;
     private final TermParser terms;
-    private final Map<List<String>, Query> subqueries = new HashMap<>();
+    private final Map<Spelling, Query> subqueries = new HashMap<>();
 
     QueryParser(Tokens tokens) {
         this.tokens = tokens;
@@ -70,7 +70,7 @@ final class QueryParser {
     private Query subquery() {
         int start = tokens.mark();
         Query query = tokens.inParentheses(this::query);
-        return subqueries.computeIfAbsent(tokens.since(start), _ -> query);
+        return subqueries.computeIfAbsent(new Spelling(tokens.takenSince(start)), _ -> query);
     }
 
     private Query.With with() {

@@ -113,14 +113,6 @@ final class Tokens {
         return tokens.subList(mark, next);
     }
 
-    /** The tokens taken since a mark, in a form that is equal wherever they stand. */
-    List<String> since(int mark) {
-        Effort.spend(next - mark);
-        return takenSince(mark).stream()
-                .map(token -> token.kind() + " " + token.text())
-                .toList();
-    }
-
     boolean seesName() {
         return peek().isWord() && !peek().isIn(RESERVED);
     }

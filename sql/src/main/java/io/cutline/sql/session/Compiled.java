@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Zone;
@@ -39,6 +40,16 @@ record Compiled(
         boolean readsCatalog,
         boolean listsIndices) {
     private static final List<Column> PLAN_COLUMNS = List.of(new Column("QUERY PLAN", Type.TEXT));
+
+    /** A result is described in one message, and {@code *} repeats a name without making the statement any longer. */
+    private static final int MAX_LENGTH_OF_NAMES = 1 << 20;
+
+    Compiled {
+        if (columns.stream().mapToLong(column -> column.name().length()).sum() > MAX_LENGTH_OF_NAMES) {
+            throw ErrorCode.TOO_LARGE.error(
+                    "the names of a result's columns can have at most ", MAX_LENGTH_OF_NAMES, " characters in all");
+        }
+    }
 
     /** The tokens must be those of a {@link Statement.Read}. */
     static Compiled of(List<Token> tokens, List<Type> declared, Zone zone, ClusterState state, BaseTables tables) {

@@ -18,10 +18,11 @@ import java.util.Optional;
  * Simplifies an expression to one that gives the same value on every row where it gave one before.
  *
  * <p>A constant part that raises an error is left in place, to raise it only if a row gets there. So is one whose value is
- * far larger than its arguments: a plan is kept and copied, and no query's memory is charged for that.
+ * far larger than its arguments, or is long and new, as each of many joined to one long text would be: a plan is kept and copied, and no query's memory is charged for that.
  */
 public final class Folding {
     private static final int MOST_GROWTH_BYTES = 512;
+    private static final int MOST_NEW_BYTES = 2048;
     private static final Batch ONE_ROW = new Batch(1, List.of());
 
     private Folding() {}
@@ -83,6 +84,9 @@ public final class Folding {
     private static Expr evaluate(Expr.Call call) {
         try {
             Expr.Literal folded = new Expr.Literal(Evaluator.compile(call).evaluate(ONE_ROW));
+            if (ObjectVector.widthOf(folded.value()) > MOST_NEW_BYTES) {
+                return call.args().stream().filter(folded::equals).findFirst().orElse(call);
+            }
             long before = call.args().stream()
                     .mapToLong(arg -> ObjectVector.widthOf(((Expr.Literal) arg).value()))
                     .sum();

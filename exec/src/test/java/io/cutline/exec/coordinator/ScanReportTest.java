@@ -1,0 +1,25 @@
+package io.cutline.exec.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.exec.task.Traffic;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+class ScanReportTest {
+    @Test
+    void aScanThatHasEndedNoLongerRefersToItsExchange() {
+        ScanReport report = new ScanReport(null, null, new SentKeys(Map.of(), Map.of(), Set.of()));
+        AtomicInteger asked = new AtomicInteger();
+        report.follow(() -> {
+            asked.incrementAndGet();
+            return Traffic.NONE;
+        });
+        report.ended();
+        asked.set(0);
+        assertThat(report.traffic()).isEqualTo(Traffic.NONE);
+        assertThat(asked).hasValue(0);
+    }
+}
