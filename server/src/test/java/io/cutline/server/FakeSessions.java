@@ -40,6 +40,8 @@ public final class FakeSessions implements Sessions {
     public static final int BATCH_ROWS = 1000;
 
     public final AtomicInteger openSessions = new AtomicInteger();
+    public final AtomicInteger heldStatements = new AtomicInteger();
+    public final AtomicInteger preparations = new AtomicInteger();
     public final AtomicInteger blocked = new AtomicInteger();
     public final AtomicInteger openResults = new AtomicInteger();
     public final AtomicLong rowsMade = new AtomicLong();
@@ -98,6 +100,7 @@ public final class FakeSessions implements Sessions {
 
         @Override
         public Prepared prepare(String text, List<Type> declared) {
+            preparations.incrementAndGet();
             if (!text.matches("rows.*|echo.*|block|BEGIN|COMMIT|SET .*|")) {
                 throw new SqlException(ErrorCode.SYNTAX_ERROR, "what?", 1, "try rows");
             }
@@ -128,6 +131,12 @@ public final class FakeSessions implements Sessions {
         public Prepared recall(String name) {
             return Optional.ofNullable(statements.get(name))
                     .orElseThrow(() -> ErrorCode.BAD_REQUEST.error("no statement"));
+        }
+
+        @Override
+        public Runnable hold(String name) {
+            heldStatements.incrementAndGet();
+            return heldStatements::decrementAndGet;
         }
 
         @Override

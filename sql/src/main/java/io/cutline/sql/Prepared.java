@@ -32,6 +32,11 @@ public interface Prepared {
     /** Empty if the statement gives no rows, as SET does. */
     Optional<List<Column>> columns();
 
+    /** What it keeps beyond what was made of its text, which a session has charged on reading that. */
+    default long extraBytes() {
+        return 0;
+    }
+
     /** Whether the text held no statement at all. Running it does nothing. */
     boolean isEmpty();
 }

@@ -42,6 +42,9 @@ public interface Session extends AutoCloseable {
     /** Fails if no statement has this name. */
     Prepared recall(String name);
 
+    /** Keeps the statement that has this name charged, even if it loses the name, until the result is run. That must be done once. */
+    Runnable hold(String name);
+
     void forget(String name);
 
     /** Notes what the values take, in all, that the protocol keeps for this session's cursors. More can be refused. */

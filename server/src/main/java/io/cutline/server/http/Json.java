@@ -25,6 +25,11 @@ public final class Json {
 
     private Json() {}
 
+    /** For reading one request. A factory keeps every key that its parsers have met, so clients must not share one. */
+    public static JsonFactory newParsers() {
+        return MAPPER.getFactory().copy();
+    }
+
     public static ObjectNode object() {
         return MAPPER.createObjectNode();
     }

@@ -1,5 +1,7 @@
 package io.cutline.server.http;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.access.Caller;
@@ -31,8 +33,9 @@ public record Request(
     public ObjectNode json() {
         int treeBytesPerByte = 16;
         memory.grow((long) treeBytesPerByte * body.length);
-        try {
-            return Json.asObject(Json.MAPPER.readTree(body), "the body");
+        try (JsonParser parser = Json.newParsers().createParser(body)) {
+            JsonNode tree = Json.MAPPER.readTree(parser);
+            return tree == null ? Json.object() : Json.asObject(tree, "the body");
         } catch (IOException e) {
             throw Json.malformed(e);
         } catch (NumberFormatException _) {

@@ -133,7 +133,7 @@ public final class Client {
     }
 
     /** Whether {@link #send} would have to wait. */
-    boolean isSending() {
+    public boolean isSending() {
         return !lastWrite.isDone();
     }
 

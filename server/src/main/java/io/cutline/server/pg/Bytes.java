@@ -77,9 +77,15 @@ final class Bytes {
         buffer.writeBytes(array, 0, size);
         size = 0;
         if (array.length > MAX_KEPT_CAPACITY) {
-            array = new byte[FIRST_CAPACITY];
+            shrink();
         }
         return buffer;
+    }
+
+    /** Gives up the room that it has grown. It must be empty. */
+    void shrink() {
+        assert size == 0;
+        array = array.length > FIRST_CAPACITY ? new byte[FIRST_CAPACITY] : array;
     }
 
     /** Takes the next bytes, and returns where they start. It may replace {@link #array}. */

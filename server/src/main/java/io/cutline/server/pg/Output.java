@@ -10,6 +10,7 @@ import io.cutline.core.expr.value.Zone;
 import io.cutline.server.net.Client;
 import io.cutline.sql.Session;
 import io.cutline.sql.parse.SqlException;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /** The messages to the client. They gather until {@link #flush}, so that a small answer is one packet. */
@@ -99,6 +100,7 @@ final class Output {
                 });
         end();
         flush();
+        bytes.shrink();
     }
 
     void parameterDescription(List<PgType> types) {
@@ -184,7 +186,12 @@ final class Output {
     void flush() {
         wholeBytes = 0;
         if (bytes.size() > 0) {
-            client.send(bytes.drainTo(client.newBuffer()));
+            ByteBuf chunk = bytes.drainTo(client.newBuffer());
+            // The buffer is charged to nothing, so it is not kept while a client is waited for.
+            if (client.isSending()) {
+                bytes.shrink();
+            }
+            client.send(chunk);
         }
     }
 

@@ -34,6 +34,7 @@ final class PgConnection {
     private final Session session;
     private final Input in;
     private final Output out;
+    private final Statements statements;
     private final Portals portals;
     private Map<String, String> reported = Map.of();
     private State state = State.BUSY;
@@ -46,6 +47,7 @@ final class PgConnection {
 
     PgConnection(Session session, Input in, Output out) {
         this.session = session;
+        this.statements = new Statements(session);
         this.portals = new Portals(session);
         this.in = in;
         this.out = out;
@@ -53,22 +55,32 @@ final class PgConnection {
 
     /** Throws if the stream can be read no further. The caller then closes the session, and with it every result. */
     void run() {
-        ready();
-        for (char type = in.type(); type != 'X'; type = in.type()) {
-            if (MESSAGE_TYPES.indexOf(type) < 0) {
-                throw ErrorCode.PROTOCOL_VIOLATION.error("invalid frontend message type ", (int) type);
+        try {
+            ready();
+            for (char type = in.type(); type != 'X'; type = in.type()) {
+                answer(type);
             }
-            if (state == State.READY) {
-                cancelled = false;
-                state = State.BUSY;
-            }
-            Message message = in.message(MAX_MESSAGE_BYTES);
-            if (state == State.BUSY) {
-                attempt(type, message);
-            }
-            if (type == 'S' || (state == State.BUSY && isSimple(type))) {
-                ready();
-            }
+        } finally {
+            portals.closeAll();
+        }
+    }
+
+    /** Nothing may refer to the message afterwards, since it is no longer charged while the next is awaited. */
+    private void answer(char type) {
+        if (MESSAGE_TYPES.indexOf(type) < 0) {
+            throw ErrorCode.PROTOCOL_VIOLATION.error("invalid frontend message type ", (int) type);
+        }
+        if (state == State.READY) {
+            cancelled = false;
+            state = State.BUSY;
+        }
+        Message message = in.message(MAX_MESSAGE_BYTES);
+        if (state == State.BUSY) {
+            attempt(type, message);
+            sql = "";
+        }
+        if (type == 'S' || (state == State.BUSY && isSimple(type))) {
+            ready();
         }
     }
 
@@ -126,16 +138,15 @@ final class PgConnection {
         for (int count = message.uint16(); count > 0; count--) {
             declared.add(PgType.declared(message.int32()));
         }
-        if (name.isEmpty()) {
-            session.forget(name);
-        }
-        session.remember(name, Statement.prepare(session, sql, declared));
+        statements.prepare(name, sql, declared);
         out.signal(Signal.PARSE_COMPLETE);
     }
 
     private void bind(Message message) {
         String name = message.string();
-        Statement statement = recall(message.string());
+        String statementName = message.string();
+        Statement statement = statements.use(statementName);
+        sql = statement.sql();
         List<Object> values = Parameters.read(message, statement, session.timeZone());
         Formats formats = message.formats();
         statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
@@ -147,7 +158,8 @@ final class PgConnection {
                         values.stream()
                                 .mapToLong(value -> BOX_BYTES + ObjectVector.widthOf(value))
                                 .sum(),
-                        formats));
+                        formats,
+                        session.hold(statementName)));
         out.signal(Signal.BIND_COMPLETE);
     }
 
@@ -156,7 +168,7 @@ final class PgConnection {
             Portal portal = portals.get(name);
             describeRows(portal.statement(), portal.formats());
         } else {
-            Statement statement = recall(name);
+            Statement statement = statements.get(name);
             out.parameterDescription(statement.wireTypes());
             describeRows(statement, Formats.TEXT);
         }
@@ -185,7 +197,7 @@ final class PgConnection {
         if (isPortal(kind)) {
             portals.close(name);
         } else {
-            session.forget(name);
+            statements.forget(name);
         }
         out.signal(Signal.CLOSE_COMPLETE);
     }
@@ -194,6 +206,7 @@ final class PgConnection {
         if (session.status() == Session.Status.IDLE) {
             portals.closeAll();
             session.endImplicit();
+            statements.shelveUnnamed();
         }
         Map<String, String> settings = session.reportedSettings();
         if (!settings.equals(reported)) {
@@ -227,10 +240,6 @@ final class PgConnection {
         if (cancelled) {
             throw ErrorCode.CANCELLED.error("canceling statement due to user request");
         }
-    }
-
-    private Statement recall(String name) {
-        return (Statement) session.recall(name);
     }
 
     private static boolean isSimple(char type) {

@@ -11,9 +11,11 @@ final class Portal implements AutoCloseable {
     private final List<Object> values;
     private final Formats formats;
     private final long valueBytes;
+    private final Runnable releaseStatement;
     private Cursor cursor;
 
-    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats) {
+    Portal(Statement statement, List<Object> values, long valueBytes, Formats formats, Runnable releaseStatement) {
+        this.releaseStatement = releaseStatement;
         this.valueBytes = valueBytes;
         this.statement = statement;
         this.values = values;
@@ -47,6 +49,7 @@ final class Portal implements AutoCloseable {
 
     @Override
     public void close() {
+        releaseStatement.run();
         if (cursor != null) {
             cursor.close();
         }

@@ -1,6 +1,7 @@
 package io.cutline.server.pg;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.sql.Session;
 import java.util.HashMap;
@@ -9,6 +10,9 @@ import java.util.Optional;
 
 /** A connection's portals by name. They last until the end of the transaction. */
 final class Portals {
+    /** A named portal, and the objects of its query that no account of that counts. */
+    private static final int BYTES_PER_PORTAL = 2048;
+
     private final int mostOpen = NodeSetting.SESSION_CURSORS.count();
     private final Map<String, Portal> byName = new HashMap<>();
     private final Session session;
@@ -18,8 +22,28 @@ final class Portals {
         this.session = session;
     }
 
-    /** Only the unnamed portal may be replaced. */
+    /** Only the unnamed portal may be replaced. One that is refused is closed. */
     void add(String name, Portal portal) {
+        try {
+            requireFree(name);
+            charge(bytesOf(name, portal));
+        } catch (RuntimeException e) {
+            portal.close();
+            throw e;
+        }
+        byName.put(name, portal);
+    }
+
+    private static long bytesOf(String name, Portal portal) {
+        return portal.valueBytes()
+                + (name.isEmpty()
+                        ? 0
+                        : BYTES_PER_PORTAL
+                                + ObjectVector.widthOf(name)
+                                + portal.formats().binary().length);
+    }
+
+    private void requireFree(String name) {
         if (name.isEmpty()) {
             close(name);
         } else if (byName.containsKey(name)) {
@@ -32,8 +56,6 @@ final class Portals {
                     mostOpen,
                     ")");
         }
-        charge(portal.valueBytes());
-        byName.put(name, portal);
     }
 
     Portal get(String name) {
@@ -44,7 +66,7 @@ final class Portals {
     void close(String name) {
         Optional.ofNullable(byName.remove(name)).ifPresent(portal -> {
             portal.close();
-            charge(-portal.valueBytes());
+            charge(-bytesOf(name, portal));
         });
     }
 

@@ -14,7 +14,11 @@ import java.util.Optional;
  *
  * @param wireTypes as the client declared them, which it expects to be told back and uses for binary values
  */
-record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implements Prepared {
+record Statement(Prepared prepared, String sql, List<Optional<PgType>> declared, List<PgType> wireTypes)
+        implements Prepared {
+    /** Its places in the lists here, in the session and in the plan. */
+    private static final int BYTES_PER_PARAMETER = 48;
+
     static Statement prepare(Session session, String sql, List<Optional<PgType>> declared) {
         Prepared prepared = session.prepare(
                 sql,
@@ -27,7 +31,7 @@ record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implemen
             PgType inferred = PgType.of(i < types.size() ? types.get(i) : Type.TEXT);
             wireTypes.add(i < declared.size() ? declared.get(i).orElse(inferred) : inferred);
         }
-        return new Statement(prepared, sql, wireTypes);
+        return new Statement(prepared, sql, declared, wireTypes);
     }
 
     @Override
@@ -43,6 +47,11 @@ record Statement(Prepared prepared, String sql, List<PgType> wireTypes) implemen
     @Override
     public Optional<List<Column>> columns() {
         return prepared.columns();
+    }
+
+    @Override
+    public long extraBytes() {
+        return (long) BYTES_PER_PARAMETER * wireTypes.size();
     }
 
     @Override

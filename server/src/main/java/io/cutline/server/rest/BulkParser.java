@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.cutline.core.CutlineException;
@@ -24,6 +25,7 @@ final class BulkParser {
     /** Roughly what the objects for an item and its result weigh. */
     private static final int ITEM_OVERHEAD_BYTES = 256;
 
+    private final JsonFactory parsers = Json.newParsers();
     private final byte[] body;
     private final String defaultIndex;
     private int lineStart;
@@ -63,7 +65,7 @@ final class BulkParser {
     }
 
     private BulkItem item() {
-        try (JsonParser line = Json.MAPPER.createParser(body, lineStart, lineEnd - lineStart)) {
+        try (JsonParser line = parsers.createParser(body, lineStart, lineEnd - lineStart)) {
             String label = line.nextToken() == JsonToken.START_OBJECT ? line.nextFieldName() : null;
             Action action = Action.labelled(label).orElseThrow(this::noAction);
             boolean hasSource = action != Action.DELETE && nextLine();

@@ -29,8 +29,9 @@ final class CatTable {
     }
 
     Reply toReply(Request request) {
-        List<String> shown =
-                request.param("h").map(names -> List.of(names.split(","))).orElse(headers);
+        List<String> shown = request.param("h")
+                .map(names -> Stream.of(names.split(",")).distinct().toList())
+                .orElse(headers);
         if (!headers.containsAll(shown)) {
             throw ErrorCode.BAD_REQUEST.error("h may name only ", headers);
         }

@@ -13,6 +13,8 @@ import io.cutline.server.http.Request;
 import io.cutline.server.http.Router;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.UUID;
@@ -27,6 +29,9 @@ public final class ClusterEndpoints {
 
     /** Shippers choose their dialect by {@code version.number}. This is the one whose conventions we follow. */
     private static final String REST_DIALECT = "7.10.2";
+
+    /** A wait looks this often whether its client is still there. */
+    private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
     private final String nodeName;
     private final Supplier<Optional<UUID>> clusterId;
@@ -76,7 +81,7 @@ public final class ClusterEndpoints {
     private Reply health(Request request) {
         Health.Status wanted =
                 request.param("wait_for_status").map(ClusterEndpoints::status).orElse(Health.Status.RED);
-        Health health = admin.awaitHealth(wanted, timeout(request)).join();
+        Health health = awaitHealth(wanted, request);
         boolean timedOut = !health.status().isAtLeast(wanted);
         long active = count(health, ReplicaState.STARTED) + count(health, ReplicaState.RELOCATING);
         ObjectNode json = Json.object()
@@ -116,6 +121,20 @@ public final class ClusterEndpoints {
             health.problems().forEach(json.putArray("problems")::add);
         }
         return Reply.of(timedOut ? 408 : 200, json);
+    }
+
+    private Health awaitHealth(Health.Status wanted, Request request) {
+        Duration timeout = timeout(request);
+        long startNanos = System.nanoTime();
+        Duration left = timeout;
+        Health health;
+        do {
+            request.client().requirePresent();
+            health = admin.awaitHealth(wanted, Collections.min(List.of(left, LONGEST_WAIT)))
+                    .join();
+            left = timeout.minusNanos(System.nanoTime() - startNanos);
+        } while (!health.status().isAtLeast(wanted) && left.isPositive());
+        return health;
     }
 
     private static Duration timeout(Request request) {

@@ -18,6 +18,9 @@ final class SettingsJson {
     private static final String NEVER = "-1";
     private static final String MAX_TERMS = "max_terms_count";
 
+    /** No setting's is as long. A key is copied into each key below it. */
+    private static final int MAX_KEY_LENGTH = 64;
+
     private SettingsJson() {}
 
     private static ObjectNode flat(JsonNode settings) {
@@ -93,7 +96,9 @@ final class SettingsJson {
     private static void flatten(String prefix, JsonNode object, ObjectNode flat) {
         for (var property : object.properties()) {
             String key = prefix + property.getKey();
-            if (property.getValue().isObject()) {
+            if (key.length() > MAX_KEY_LENGTH) {
+                throw ErrorCode.BAD_REQUEST.error("[", key, "] is not supported in settings");
+            } else if (property.getValue().isObject()) {
                 flatten(key + ".", property.getValue(), flat);
             } else if (flat.replace(key.replaceFirst("^index\\.", ""), property.getValue()) != null) {
                 throw ErrorCode.BAD_REQUEST.error("setting [", key, "] is given twice");

@@ -17,7 +17,7 @@ final class UpdateBody {
         byte[] doc = null;
         byte[] upsert = null;
         boolean docAsUpsert = false;
-        try (JsonParser parser = Json.MAPPER.createParser(body)) {
+        try (JsonParser parser = Json.newParsers().createParser(body)) {
             require(parser.nextToken() == JsonToken.START_OBJECT, "an update must be a JSON object");
             for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
                 JsonToken value = parser.nextToken();

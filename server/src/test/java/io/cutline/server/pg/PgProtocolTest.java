@@ -44,6 +44,7 @@ class PgProtocolTest {
     void nothingIsLeft() throws IOException {
         client.close();
         await().until(() -> sessions.openSessions.get() == 0 && budget.usedBytes() == 0);
+        assertThat(sessions.heldStatements).hasValue(0);
         ports.close();
     }
 
@@ -97,6 +98,23 @@ class PgProtocolTest {
         assertThat(client.send('B', "more", "s", (short) 0, (short) 0, (short) 0)
                         .sync())
                 .isEqualTo("E(ERROR,54000) Z(E)");
+    }
+
+    @Test
+    void aPortalIsChargedForItsNameAndHoldsItsStatement() throws IOException {
+        client.query("BEGIN");
+        client.parseAndBind("n".repeat(50_000), "rows 1").sync();
+        assertThat(sessions.parameterBytes).isGreaterThan(50_000);
+        assertThat(sessions.heldStatements).hasValue(1);
+    }
+
+    @Test
+    void aLongUnnamedStatementIsKeptAsTextAndPreparedAgainIfItIsUsed() throws IOException {
+        client.parseAndBind("", "rows 1" + " ".repeat(2_000)).send('E', "", 0);
+        assertThat(client.sync()).isEqualTo("1 2 D(0) C(SELECT 1) Z(I)");
+        client.send('B', "", "", (short) 0, (short) 0, (short) 0).send('E', "", 0);
+        assertThat(client.sync()).isEqualTo("2 D(0) C(SELECT 1) Z(I)");
+        assertThat(sessions.preparations).hasValue(2);
     }
 
     @Test

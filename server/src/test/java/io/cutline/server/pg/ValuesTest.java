@@ -89,7 +89,9 @@ class ValuesTest {
             BinaryValues.write(bind, Vector.of(type, List.of(value)), 0);
             bind.setInt32(6, bind.size() - 10);
             assertThat(Parameters.read(
-                            new Message(drain(bind)), new Statement(null, "", List.of(PgType.of(type))), Zone.UTC))
+                            new Message(drain(bind)),
+                            new Statement(null, "", List.of(), List.of(PgType.of(type))),
+                            Zone.UTC))
                     .containsExactly(value);
         });
     }

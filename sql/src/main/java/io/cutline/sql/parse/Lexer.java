@@ -11,7 +11,13 @@ public final class Lexer {
     private static final String OPERATOR_CHARS = "+-*/<>=~!@#%^&|`?";
     private static final int MAX_OPERATOR_LENGTH = 63;
     private static final int MAX_TOKENS = 2_000_000;
-    private static final int TOKENS_PER_CHARGE = 4096;
+    private static final int TOKENS_PER_CHARGE = 64;
+
+    /** So that a session can still end its transaction or free a statement on a node that has no memory left. */
+    private static final int MOST_FREE_CHARACTERS = 1024;
+
+    /** Two in the text, and two in its tokens. */
+    private static final long BYTES_PER_CHARACTER = 4;
 
     /** The token, and its share of the syntax tree and the plan. */
     private static final long BYTES_PER_TOKEN = 200;
@@ -28,8 +34,11 @@ public final class Lexer {
         return statements(text, _ -> {});
     }
 
-    /** @param memory is charged for a long text's tokens as they are read, and for all that will be made of them */
+    /** @param memory is charged for all but a very short text, for its tokens as they are read, and for all that will be made of them */
     public static List<List<Token>> statements(String text, MemoryAccount memory) {
+        if (text.length() > MOST_FREE_CHARACTERS) {
+            memory.add(BYTES_PER_CHARACTER * text.length());
+        }
         Lexer lexer = new Lexer(text);
         List<List<Token>> statements = new ArrayList<>();
         List<Token> current = new ArrayList<>();

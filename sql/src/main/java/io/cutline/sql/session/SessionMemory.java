@@ -1,8 +1,8 @@
 package io.cutline.sql.session;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.memory.Memory;
-import io.cutline.core.memory.Reservation;
 import io.cutline.core.settings.NodeSetting;
 import io.cutline.exec.Engine;
 import io.cutline.sql.parse.Lexer;
@@ -10,29 +10,58 @@ import io.cutline.sql.parse.Token;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
  * The query memory that a session holds outside the engine, and the session's limit. A long statement is charged from when it
- * is read until it has run or is forgotten. Short named ones and the parameters of cursors are charged together.
+ * is read until it has run, or has neither a name nor a cursor. Short named ones, the parameters of cursors and the settings are
+ * charged together.
  */
 final class SessionMemory implements AutoCloseable {
     /** An estimate for a short statement, with its tokens and its plan. */
     private static final int BYTES_PER_CHARACTER = 32;
 
-    /** @param account null unless it is long */
-    private record Named(Memory account, long bytes) {}
+    /** What a connection may keep uncharged, so that one can still be opened and set up on a node that has no memory left. */
+    private static final long FREE_BYTES = 4 << 10;
+
+    /** The charge for one statement. */
+    private final class Kept {
+        /** Null unless it is long. */
+        private final Memory account;
+
+        private final long smallBytes;
+        private int holders = 1;
+
+        Kept(Memory account, long smallBytes) {
+            this.account = account;
+            this.smallBytes = smallBytes;
+            shortBytes += smallBytes;
+            longBytes += account == null ? 0 : account.used();
+        }
+
+        void release() {
+            if (--holders == 0) {
+                shortBytes -= smallBytes;
+                if (account != null) {
+                    longBytes -= account.used();
+                    account.close();
+                }
+                cover(0);
+            }
+        }
+    }
 
     private final Engine engine;
     private final long limitBytes;
     private final LongSupplier cursorBytes;
-    private final Map<String, Named> named = new HashMap<>();
+    private final Map<String, Kept> named = new HashMap<>();
     private final Memory rest;
-    private final Reservation restCovered;
     private long longBytes;
     private long shortBytes;
     private long parameterBytes;
+    private long settingBytes;
 
     /** Null unless the last text was long, and has not been given a name. */
     private Memory last;
@@ -45,7 +74,6 @@ final class SessionMemory implements AutoCloseable {
         this.limitBytes = limitBytes;
         this.cursorBytes = cursorBytes;
         rest = engine.newAccount();
-        restCovered = new Reservation(rest);
     }
 
     /** The text before it is done with, unless it has been given a name. */
@@ -60,9 +88,9 @@ final class SessionMemory implements AutoCloseable {
 
     /** Before the session takes on anything more. What is running may go beyond the limit, up to that of a query. */
     void requireRoom() {
-        if (longBytes + shortBytes + parameterBytes + cursorBytes.getAsLong() > limitBytes) {
+        if (longBytes + restBytes() + cursorBytes.getAsLong() > limitBytes) {
             throw ErrorCode.OUT_OF_MEMORY.error(
-                    "this session's cursors and prepared statements hold more than ",
+                    "this session's cursors, settings and prepared statements hold more than ",
                     NodeSetting.SESSION_MEMORY.key(),
                     " allows (",
                     limitBytes,
@@ -72,11 +100,26 @@ final class SessionMemory implements AutoCloseable {
 
     /** Notes what the parameters of all its cursors now take. */
     void setParameters(long bytes) {
-        if (bytes > parameterBytes) {
+        change(bytes - parameterBytes);
+        parameterBytes = bytes;
+    }
+
+    /** Never refused. */
+    void shrinkSettingsTo(long bytes) {
+        setSettings(Math.min(bytes, settingBytes));
+    }
+
+    /** Notes what its settings are about to take. */
+    void setSettings(long bytes) {
+        change(bytes - settingBytes);
+        settingBytes = bytes;
+    }
+
+    private void change(long moreBytes) {
+        if (moreBytes > 0) {
             requireRoom();
         }
-        cover(shortBytes + bytes);
-        parameterBytes = bytes;
+        cover(moreBytes);
     }
 
     void releaseLast() {
@@ -86,44 +129,43 @@ final class SessionMemory implements AutoCloseable {
         }
     }
 
-    /** If it throws, the name keeps what it had. */
-    void nameLast(String name) {
+    /**
+     * If it throws, the name keeps what it had.
+     *
+     * @param moreBytes what is kept with the statement that its text does not account for
+     */
+    void nameLast(String name, long moreBytes) {
         if (!name.isEmpty()) {
             requireRoom();
         }
-        long shortText = name.isEmpty() ? 0 : (long) BYTES_PER_CHARACTER * lastLength;
-        Named kept = new Named(last, last == null ? shortText : last.used());
-        cover(shortBytes + parameterBytes + (last == null ? kept.bytes : 0));
-        count(kept, 1);
+        long shortText = name.isEmpty() || last != null ? 0 : (long) BYTES_PER_CHARACTER * lastLength;
+        long smallBytes = shortText + ObjectVector.widthOf(name) + moreBytes;
+        cover(smallBytes);
+        Kept before = named.put(name, new Kept(last, smallBytes));
         last = null;
-        forget(named.put(name, kept));
+        Optional.ofNullable(before).ifPresent(Kept::release);
+    }
+
+    /** Keeps the statement that now has this name charged, until the result is run. */
+    Runnable hold(String name) {
+        Kept statement = named.get(name);
+        statement.holders++;
+        return statement::release;
     }
 
     void release(Predicate<String> names) {
-        named.keySet().stream().filter(names).toList().forEach(name -> forget(named.remove(name)));
+        named.keySet().stream()
+                .filter(names)
+                .toList()
+                .forEach(name -> named.remove(name).release());
     }
 
-    private void forget(Named statement) {
-        if (statement != null) {
-            count(statement, -1);
-            if (statement.account != null) {
-                statement.account.close();
-            }
-            restCovered.shrinkTo(shortBytes + parameterBytes);
-        }
+    private long restBytes() {
+        return shortBytes + parameterBytes + settingBytes;
     }
 
-    private void count(Named statement, int sign) {
-        if (statement.account == null) {
-            shortBytes += sign * statement.bytes;
-        } else {
-            longBytes += sign * statement.bytes;
-        }
-    }
-
-    private void cover(long bytes) {
-        restCovered.cover(bytes);
-        restCovered.shrinkTo(bytes);
+    private void cover(long moreBytes) {
+        rest.set(Math.max(0, restBytes() + moreBytes - FREE_BYTES));
     }
 
     @Override

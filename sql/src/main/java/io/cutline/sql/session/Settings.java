@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.sql.CutReport;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import java.util.regex.Pattern;
 /** One session's settings. As in PostgreSQL, a rollback undoes SET, and the end of a transaction undoes SET LOCAL. */
 final class Settings {
     private static final int MAX_SETTINGS = 1_000;
+    private static final int BYTES_PER_ENTRY = 128;
     private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([^=\\s]+)=((?:\\\\.|\\S)*+)\\s*+");
 
     /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
@@ -119,6 +122,24 @@ final class Settings {
         reported = null;
     }
 
+    /** What SET has added, with the values that a rollback would bring back. */
+    long sizeInBytes() {
+        long bytes = 0;
+        for (Map<String, String> values : List.of(session, local)) {
+            for (Map.Entry<String, String> entry : values.entrySet()) {
+                bytes += sizeOf(entry.getKey(), entry.getValue());
+            }
+        }
+        for (Map.Entry<String, String> old : beforeTransaction.entrySet()) {
+            bytes += old.getValue().equals(session.get(old.getKey())) ? 0 : sizeOf(old.getKey(), old.getValue());
+        }
+        return bytes;
+    }
+
+    static long sizeOf(String name, String value) {
+        return BYTES_PER_ENTRY + ObjectVector.widthOf(name) + ObjectVector.widthOf(value);
+    }
+
     void resetAll() {
         session.clear();
         local.keySet().removeIf(key -> !key.startsWith("transaction_"));
@@ -136,6 +157,7 @@ final class Settings {
 
     void end(boolean committed) {
         session = committed ? session : new HashMap<>(beforeTransaction);
+        beforeTransaction = Map.of();
         // Every statement of the protocol comes here, and nearly all have set only their isolation, which is not
         // reported.
         local.remove(Setting.TRANSACTION_ISOLATION.key);

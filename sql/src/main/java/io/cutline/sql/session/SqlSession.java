@@ -148,6 +148,16 @@ final class SqlSession implements Session {
     }
 
     private Result command(PreparedCommand prepared) {
+        Result result = obey(prepared);
+        releaseOldSettings();
+        return result;
+    }
+
+    private void releaseOldSettings() {
+        memory.shrinkSettingsTo(settings.sizeInBytes());
+    }
+
+    private Result obey(PreparedCommand prepared) {
         if (!(prepared.command() instanceof Statement.End) && !prepared.isEmpty()) {
             transaction.requireNotFailed();
         }
@@ -177,7 +187,12 @@ final class SqlSession implements Session {
     }
 
     private Result assign(String tag, List<Statement.Assign> assignments) {
-        assignments.forEach(transaction::assign);
+        for (Statement.Assign assign : assignments) {
+            if (assign.value() != null) {
+                memory.setSettings(settings.sizeInBytes() + Settings.sizeOf(assign.name(), assign.value()));
+            }
+            transaction.assign(assign);
+        }
         return TextResult.done(tag);
     }
 
@@ -216,7 +231,7 @@ final class SqlSession implements Session {
                     ErrorCode.TOO_LARGE.error("a session can keep at most ", MAX_NAMED_STATEMENTS, " statements"));
         }
         guarded(() -> {
-            memory.nameLast(name);
+            memory.nameLast(name, statement.extraBytes());
             return named.put(name, statement);
         });
     }
@@ -236,6 +251,11 @@ final class SqlSession implements Session {
             throw aborting(ErrorCode.UNDEFINED_STATEMENT.error("prepared statement \"", name, "\" does not exist"));
         }
         return statement;
+    }
+
+    @Override
+    public Runnable hold(String name) {
+        return memory.hold(name);
     }
 
     @Override
@@ -283,12 +303,14 @@ final class SqlSession implements Session {
     @Override
     public void endImplicit() {
         transaction.endImplicit();
+        releaseOldSettings();
     }
 
     @Override
     public void fail() {
         memory.releaseLast();
         transaction.fail();
+        releaseOldSettings();
     }
 
     @Override
@@ -312,8 +334,7 @@ final class SqlSession implements Session {
     }
 
     private CutlineException aborting(CutlineException failure) {
-        memory.releaseLast();
-        transaction.fail();
+        fail();
         return failure;
     }
 }

@@ -97,6 +97,40 @@ class SessionTest {
     }
 
     @Test
+    void settingsAreChargedForAsLongAsTheyAreKeptOrCanComeBack() {
+        String set = "SET app.note = '" + "x".repeat(1 << 20) + "'";
+        run(set);
+        assertThat(node.memory.used()).isGreaterThan(1 << 20);
+        run("BEGIN; RESET ALL");
+        assertThat(node.memory.used()).isGreaterThan(1 << 20);
+        run("COMMIT");
+        assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
+    void aStatementIsChargedForItsNameItsLiteralsAndItsFirstTokens() {
+        session.remember("n".repeat(1 << 20), session.prepare(QUERY, List.of()));
+        assertThat(node.memory.used()).isGreaterThan(1 << 20);
+        run("DEALLOCATE ALL");
+
+        session.remember("", session.prepare(QUERY + " WHERE status = '" + "x".repeat(1 << 20) + "'", List.of()));
+        assertThat(node.memory.used()).isGreaterThan(2 << 20);
+
+        session.remember("", session.prepare(QUERY + " WHERE buyer_id IN (0" + ",1".repeat(400) + ")", List.of()));
+        assertThat(node.memory.used()).isBetween(100L << 10, 1L << 20);
+    }
+
+    @Test
+    void aStatementStaysChargedWhileACursorHoldsIt() {
+        session.remember("", session.prepare(QUERY + " WHERE buyer_id IN (0" + ",1".repeat(5_000) + ")", List.of()));
+        Runnable release = session.hold("");
+        session.forget("");
+        assertThat(node.memory.used()).isGreaterThan(1 << 20);
+        release.run();
+        assertThat(node.memory.used()).isZero();
+    }
+
+    @Test
     void aQueryThatIsRefusedAtTheDoorIsNotPlannedAndTakesNoCut() {
         List<Ticket> others = Stream.generate(() -> node.admission.enter(0, Duration.ZERO))
                 .limit(node.admission.shortWindow())
