@@ -28,7 +28,7 @@ public enum NodeSetting {
     SESSION_MEMORY(
             Kind.BYTES,
             new Default("`query_memory`", settings -> settings.get(QUERY_MEMORY)),
-            "A session whose cursors and prepared statements hold more than this can start nothing new."),
+            "A session whose cursors, settings and prepared statements hold more than this can start nothing new."),
     SESSION_CURSORS(Kind.count(1), "1000", "How many named cursors, or portals, a session may have open."),
     QUERY_SPILL(Kind.BYTES, "32gb", "What one query may have on a node's disk."),
     SPILL_LEAVES_FREE(Kind.BYTES, "1gb", "A query fails rather than leave the shards less room on disk than this."),

@@ -1,0 +1,23 @@
+# Bug 30: what a connection kept was charged to nothing
+
+**How it showed.** Long settings, long names of statements and portals, long literals, 65,535 declared parameters, or the last text of each idle connection ended a node. So did 6,000 clients with an ordinary `IN` list each, JSON
+with long keys, and a `_cat` column that is named 1,000 times. A wait for health went on after its client had left.
+
+**Cause.** Only tokens were charged, and only from the 4,096th. A session's first 256 KB were free. Other things were kept by accident.
+
+**The fix.**
+
+- A text is charged 4 bytes a character if it has over 1,024, and 200 a token from the 64th. A shorter one is free, so `COMMIT` and `DEALLOCATE` work on a node that is full.
+- Settings, names, declared parameters and named portals are charged to the session, of which 4 KB are free. A statement stays charged while a portal holds it.
+- A long unnamed statement that has been used is kept only as text once its connection is outside a transaction, and is prepared again if it is asked for (`Statements`). Otherwise idle connections would have filled the pool.
+- A connection drops its last message, its last text and its grown buffer before it waits for its client.
+- Each request has its own table of JSON keys. A long key in settings is refused before it is joined to others. `_cat` shows a column once. A wait for health looks for its client each second.
+
+**Tests.** Three in `SessionTest`, two in `PgProtocolTest` and two in `RepetitionTest` failed with their parts of the fix taken out. The last text, the declared parameters, the JSON keys and the wait for health have no unit test:
+the scripts show them. The four scripts said `ok`, once each.
+
+**Cost.** Statements that wait at the door now count. At 1 GB some 450 with lists of 2,000 values fill the memory for queries, and further ones get 53xxx where they used to wait, or to end the node. A client that binds one long unnamed
+statement again after each Sync has it read again each time. A session that is over `session_memory` cannot `SET`. Speed was not measured. No format or protocol changed.
+
+**Left.** A port still takes 8,192 connections whatever the heap, and each has uncharged its own objects, its startup settings, a short statement, and up to 64 KB of a message that it is sending. The estimate of 200 bytes a token is for
+ordinary plans. Named statements are never taken back, so sessions that keep enough of them have other queries refused.
