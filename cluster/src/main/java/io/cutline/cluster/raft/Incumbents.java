@@ -1,6 +1,5 @@
 package io.cutline.cluster.raft;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,8 @@ import java.util.TreeMap;
  * <p>A leader seats a nonce before it appends the marker that admits it, and sends the incumbents with every append. Whoever has the
  * marker therefore knows the new incumbent, and whoever lacks it can no longer be elected or confirmed. Nothing is stored, since
  * a replica is trusted only after an append or a recovery election.
+ *
+ * <p>A seat outlasts its voter's removal, because a follower whose log is behind still takes that node for a voter.
  *
  * @param term that of the leader that wrote this
  * @param edition orders what one leader wrote
@@ -39,11 +40,5 @@ public record Incumbents(long term, long edition, Map<String, Long> nonces) {
         Map<String, Long> next = new TreeMap<>(nonces);
         next.put(node, nonce);
         return new Incumbents(inTerm, edition + 1, next);
-    }
-
-    Incumbents among(Collection<String> voters) {
-        Map<String, Long> kept = new TreeMap<>(nonces);
-        kept.keySet().retainAll(voters);
-        return new Incumbents(term, edition, kept);
     }
 }

@@ -135,7 +135,7 @@ final class RecoveryGate {
     /** What the leader of {@code term} tells with an append whose entries it has already read. */
     synchronized Incumbents proclaim(long term) {
         seat(term, self, nonce);
-        return incumbents.among(log.voters().all());
+        return incumbents;
     }
 
     private boolean hasCaughtUp() {

@@ -166,7 +166,7 @@ class MoveTest {
         }
     }
 
-    private static void change(TestGroup group, String leader, List<String> members) {
+    static void change(TestGroup group, String leader, List<String> members) {
         change(() -> group.leader(leader), members);
     }
 

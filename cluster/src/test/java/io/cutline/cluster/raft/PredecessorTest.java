@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.cluster.raft.TestGroup.Node;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +73,36 @@ class PredecessorTest {
         group.write(10, 100);
 
         group.enlist(a);
+        group.assertWhole();
+    }
+
+    /** The log of c still names b, while all that c has lately heard is from a leader whose log does not. */
+    @Test
+    void itMakesNoMajorityWithAVoterThatMissedItsRemoval() throws IOException {
+        replaceB("a");
+        Node c = group.node("c");
+        AtomicInteger heartbeats = new AtomicInteger();
+        group.beforeAppendTo = (node, entries) -> {
+            if (node.equals("c")) {
+                if (!entries.isEmpty()) {
+                    throw new IllegalStateException("lost on the way");
+                }
+                heartbeats.incrementAndGet();
+            }
+        };
+        group.start("d");
+        MoveTest.change(group, "a", List.of("a", "c", "d"));
+        int before = heartbeats.get();
+        eventually().until(() -> heartbeats.get() > before + 2);
+        Stream.of("a", "b", "d").forEach(other -> part(c, group.node(other)));
+        group.stop("b");
+        c.meet(predecessor);
+
+        throughout().until(() -> Stream.of(c, predecessor).noneMatch(node -> isConfirmed(node) || commits(node)));
+        group.write(10, 100);
+
+        HalfChangedTest.mend(group);
+        group.enlist(c);
         group.assertWhole();
     }
 
