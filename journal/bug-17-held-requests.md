@@ -14,6 +14,6 @@ log just after. So such a change now names its `Author`, whom the log judges whe
 `MetadataMachineTest.aChangeToAUserIsJudgedByWhatItsAuthorIsWhenItIsApplied`. Each fails with its check taken out. The script passes.
 
 **Cost.** A second look-up of the remembered password for each request. `PutUser` and `DeleteUser` have an added field, which an older
-node refuses. It is empty for the first user, so nobody else should change users while old and new nodes run together.
+node refuses.
 
 **Left.** Any other request that has arrived whole is not stopped, though it may wait some seconds for a leader. Nor is an open cursor.

@@ -21,7 +21,7 @@ user does go on reading and writing. With two replicas the deletion was acknowle
 
 **Cost.** While any listed node is down, changing or deleting a user takes 10.5 s to be acknowledged, though it holds at once on the others. While a
 group's majority is down it gets 503. On a node that reaches no majority of any group, only the first user can ask for health or metrics.
-There is one new call, `meta.users`. An older node does not answer it, and so counts as down here.
+There is one new call, `meta.users`.
 
 **Left.** An unacknowledged change does not hold on the cut-off majority, which we think cannot be helped. A node that an operator has
 forgotten, or whose groups' loss was accepted, is not waited for. An open SQL connection on a cut-off node can still read the catalog tables

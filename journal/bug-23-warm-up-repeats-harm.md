@@ -13,6 +13,6 @@
 The three scripts of this bug say `ok`. By hand, a folder in which the older build had saved a fatal query started and answered, and a node that was killed in its replay skipped the next.
 
 **Cost.** The first start after an upgrade is cold, and so is one after a node was killed while it warmed up. Exports that are never read to their end no longer warm a node.
-An older build skips the new field, so old and new nodes still mix.
+An older build skips the new field.
 
 **Left.** The mark protects the node that replays. Should a replayed query end only some other node, it is run again at each start of the first, until it is a day old.

@@ -10,4 +10,4 @@ It takes an address only from the node that answers there, so stale hearsay cost
 
 **The test.** `DiscoveryTest.votersThatAreNoSeedsFindEachOtherAtNewAddresses` fails without the fix. In the script, health was green 1 s after the last node listened.
 
-**The cost.** A few more addresses in each greeting, which older nodes skip.
+**The cost.** A few more addresses in each greeting.
