@@ -32,6 +32,9 @@ class ShrinkingTest {
                 eventually().until(() -> !cluster.state().isUp(name(node)));
                 cluster.admin().forgetNode(name(node)).join();
             }
+            assertThat(cluster.state().metadata().rescue().number())
+                    .as("losses")
+                    .isZero();
             cluster.createIndex("b", 1, 0);
             cluster.crash(0);
             cluster.seeds(1);

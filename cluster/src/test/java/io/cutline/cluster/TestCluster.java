@@ -218,12 +218,18 @@ final class TestCluster implements AutoCloseable {
 
     /** Adds new documents, all of which must be acknowledged. */
     void write(String index, int count) {
+        write(any(), index, count);
+    }
+
+    void write(ClusterNode through, String index, int count) {
         long first = acknowledged.getOrDefault(index, 0L);
         List<Write> writes = LongStream.range(first, first + count)
                 .<Write>mapToObj(n -> new Write.Index(
                         "d" + n, ("{\"n\":" + n + "}").getBytes(StandardCharsets.UTF_8), Optional.empty()))
                 .toList();
-        assertThat(any().documents().write(state().requireIndex(index), writes).join())
+        assertThat(through.documents()
+                        .write(state().requireIndex(index), writes)
+                        .join())
                 .allMatch(WriteResult.Applied.class::isInstance);
         acknowledged.put(index, first + count);
     }

@@ -338,14 +338,21 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         return metadata.spread(metadata.state().version()).get().requireIndex(name);
     }
 
-    /** A cluster that has just formed lists its founders one by one, and an index made meanwhile would lack replicas. */
+    /**
+     * A cluster that has just formed lists its founders one by one, and an index made meanwhile would lack replicas. One that has
+     * just grown from a single node must first have its metadata on a second disk.
+     */
     private ClusterState awaitFounders() throws InterruptedException, ExecutionException {
         long start = System.nanoTime();
         ClusterState state = metadata.syncPatiently().get();
-        while (!state.nodes().keySet().containsAll(state.metadata().members())
+        while ((state.awaitsSecondVoter()
+                        || !state.nodes().keySet().containsAll(state.metadata().members()))
                 && System.nanoTime() - start < FOUNDERS_LIMIT.toNanos()) {
             Thread.sleep(LOOK_EVERY);
             state = metadata.syncPatiently().get();
+        }
+        if (state.awaitsSecondVoter()) {
+            throw ErrorCode.UNAVAILABLE.error("the metadata has yet to get its second voter: see the cluster's health");
         }
         return state;
     }

@@ -188,15 +188,23 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             return CompletableFuture.completedFuture(new GroupCalls.Reply.NotLeader());
         }
         if (request.operation() instanceof GroupCalls.Operation.Apply) {
-            return replica.answer(request);
+            return answer(replica, request);
         }
         try {
-            return CompletableFuture.supplyAsync(() -> replica.answer(request), reads)
+            return CompletableFuture.supplyAsync(() -> answer(replica, request), reads)
                     .thenCompose(reply -> reply);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.completedFuture(
                     new GroupCalls.Reply.Refused(ErrorCode.OVERLOADED, "the shard's leader has too many reads queued"));
         }
+    }
+
+    /** An only voter has no quorum to say that its node was replaced. It asks last, as the node may hang at any step before. */
+    private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
+        CompletableFuture<GroupCalls.Reply> answer = replica.answer(request);
+        return replica.raft().status().members().size() > 1
+                ? answer
+                : answer.thenCompose(reply -> catalog.stillNamed().thenApply(_ -> reply));
     }
 
     /** Close the replicas first. */

@@ -98,6 +98,8 @@ public final class Discovery implements AutoCloseable {
         complainAtNanos = startNanos + (roster.isEmpty() ? FIRST_COMPLAINT_IF_EMPTY : COMPLAIN_EVERY).toNanos();
         roster.ifPresent(known -> transport.joinCluster(known.cluster()));
         transport.serve(GREET, (_, caller) -> {
+            // Read first, so that no roster which is adopted meanwhile gets past the check.
+            Hello own = hello();
             if (caller.roster().isEmpty() && mustStayAlone()) {
                 throw ErrorCode.BAD_REQUEST.error(
                         "node ",
@@ -109,7 +111,7 @@ public final class Discovery implements AutoCloseable {
                         " added to its --seeds");
             }
             callers.put(caller.address(), caller);
-            return CompletableFuture.completedFuture(hello());
+            return CompletableFuture.completedFuture(own);
         });
     }
 
@@ -119,7 +121,6 @@ public final class Discovery implements AutoCloseable {
      */
     private boolean mustStayAlone() {
         return !hasOtherSeed
-                && lastState.nodes().size() < 2
                 && roster.filter(known -> known.group().hosts().equals(List.of(self.name())))
                         .isPresent();
     }

@@ -17,10 +17,12 @@ final class Heartbeats {
     private record Beat(NodeInfo node, long version, long atNanos) {}
 
     private final Map<String, Beat> beats = new HashMap<>();
+    private final long electedNanos;
     /** Silence before this proves nothing, since nobody was listening. */
     private long listeningSinceNanos;
 
     Heartbeats(long nowNanos) {
+        electedNanos = nowNanos;
         listeningSinceNanos = nowNanos;
     }
 
@@ -29,9 +31,12 @@ final class Heartbeats {
         listeningSinceNanos = nowNanos;
     }
 
-    /** The address of another live node that has this one's name. */
+    /** The address of another live node that has this one's name. One that is listed as up counts as heard at the election. */
     Optional<String> rival(NodeInfo node, ClusterState state, long nowNanos) {
         return Optional.ofNullable(beats.get(node.name()))
+                .or(() -> Optional.ofNullable(state.nodes().get(node.name()))
+                        .filter(NodeInfo::up)
+                        .map(listed -> new Beat(listed, 0, electedNanos)))
                 .filter(beat -> nowNanos - beat.atNanos()
                         < MembershipTimeouts.of(state).down().toNanos())
                 .map(beat -> beat.node().transport())

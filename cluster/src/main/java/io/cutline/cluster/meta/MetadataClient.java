@@ -49,6 +49,7 @@ public final class MetadataClient implements Catalog {
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
     private final Lease lease;
+    private final NameClaim claim;
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
@@ -65,6 +66,7 @@ public final class MetadataClient implements Catalog {
         this.scheduler = scheduler;
         this.voters = voters;
         lease = new Lease(scheduler);
+        claim = new NameClaim(scheduler::nanoTime);
     }
 
     /**
@@ -105,6 +107,11 @@ public final class MetadataClient implements Catalog {
     @Override
     public CompletableFuture<ClusterState> leased() {
         return lease.held().thenApply(_ -> state());
+    }
+
+    @Override
+    public CompletableFuture<Void> stillNamed() {
+        return claim.upheld();
     }
 
     /** Whether {@link #leased} would complete at once. */
@@ -183,6 +190,7 @@ public final class MetadataClient implements Catalog {
     }
 
     private void poll() {
+        claim.polling(MembershipTimeouts.of(state()));
         List<String> candidates = voters.get().map(GroupInfo::hosts).orElse(List.of());
         if (candidates.isEmpty()) {
             scheduler.schedule(RETRY_PAUSE, this::poll);
@@ -233,7 +241,12 @@ public final class MetadataClient implements Catalog {
                 .thenAcceptAsync(
                         answer -> {
                             hear(base, answer.stateUpdate());
-                            lease.extend(askedNanos, Duration.ofMillis(answer.leaseMillis()));
+                            Duration granted = Duration.ofMillis(answer.leaseMillis());
+                            lease.extend(askedNanos, granted);
+                            if (granted.isPositive()) {
+                                claim.granted(
+                                        askedNanos + granted.minus(Lease.LENGTH).toNanos());
+                            }
                             // It may have been deposed without knowing, so the other voters get their turn.
                             if (joined.isDone() && answer.leaseMillis() < Lease.LENGTH.toMillis() / 2) {
                                 throw ErrorCode.UNAVAILABLE.error("no quorum has lately confirmed the node asked");
@@ -261,6 +274,7 @@ public final class MetadataClient implements Catalog {
             case MetadataCalls.Patched(MetadataCalls.Stamp stamp, byte[] bytes) ->
                 adopt(stamp, Codec.of(StateDelta.class).decode(bytes).applyTo(base.state()));
             case MetadataCalls.NameTaken(String address) -> {
+                claim.takenBy(address);
                 if (nameRefusals > MAX_NAME_REFUSALS) {
                     refused.complete("another node named " + self.name() + " is running at " + address);
                 }

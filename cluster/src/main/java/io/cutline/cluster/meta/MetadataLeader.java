@@ -224,8 +224,7 @@ final class MetadataLeader {
             return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
         PlanInput input = new PlanInput(state.version(), heartbeats.downFor(rebuildAfter, state, now));
-        List<GroupChange> changes =
-                input.equals(needsNoPlan) ? List.of() : PlacementPlanner.plan(state, input.gone(), random);
+        List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : plan(state, input.gone());
         if (changes.isEmpty()) {
             needsNoPlan = input;
             return Optional.empty();
@@ -236,6 +235,15 @@ final class MetadataLeader {
                 change.from().readers(),
                 change.to().planned()));
         return Optional.of(new Command.ChangeGroups(changes));
+    }
+
+    private List<GroupChange> plan(ClusterState state, Set<String> gone) {
+        List<GroupChange> changes = PlacementPlanner.plan(state, gone, random);
+        return state.awaitsSecondVoter()
+                ? changes.stream()
+                        .filter(change -> change.from().equals(state.metadata()))
+                        .toList()
+                : changes;
     }
 
     void resign() {

@@ -157,7 +157,9 @@ final class ManagedReplica {
             // Damaged files are tried again, in case an operator has put them right.
             return damaged && !outdated && folder.exists();
         }
-        if (folder.exists() && (damaged || outdated)) {
+        if (folder.exists() && isOutgrown(group)) {
+            keepOutgrown();
+        } else if (folder.exists() && (damaged || outdated)) {
             LOG.warn(
                     "Setting aside the {} replica of group {}, to rebuild it from a peer",
                     damaged ? "damaged" : "outdated",
@@ -172,6 +174,15 @@ final class ManagedReplica {
             markWhole();
         }
         return true;
+    }
+
+    /** It may have led alone from an old disk, and then no peer has what it acknowledged. */
+    private void keepOutgrown() throws IOException {
+        LOG.warn(
+                "The replica of group {} is from its time as the only one, and will be rebuilt from a peer. If it has taken writes"
+                        + " since the group grew, the group has lost them. It is kept in {} until you delete it",
+                id,
+                folder.keepAsForgotten());
     }
 
     private boolean isOutgrown(GroupInfo group) {

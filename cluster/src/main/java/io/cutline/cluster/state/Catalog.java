@@ -15,6 +15,14 @@ public interface Catalog {
         return sync();
     }
 
+    /**
+     * Completes unless another node is known to have taken this one's name, and then fails with UNAVAILABLE. It takes time only just
+     * after a stall, in which that may have happened.
+     */
+    default CompletableFuture<Void> stillNamed() {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** A state that holds every change acknowledged before this call. Fails with UNAVAILABLE after a few seconds without a leader. */
     CompletableFuture<ClusterState> sync();
 }

@@ -95,6 +95,17 @@ public record ClusterState(
                 && staying() >= 3;
     }
 
+    /**
+     * Whether the metadata is on one disk, although another node could vote. No replica is placed meanwhile: if that disk were lost, the
+     * cluster would forget every index, however many copies it had.
+     */
+    public boolean awaitsSecondVoter() {
+        List<String> voters = metadata.isShrinkingToOne() ? metadata.target() : metadata.members();
+        return voters.size() == 1
+                && nodes.values().stream()
+                        .anyMatch(node -> node.up() && !node.draining() && !voters.contains(node.name()));
+    }
+
     /** A founding voter counts, although it may not have been listed yet. */
     private long staying() {
         return Stream.concat(nodes.keySet().stream(), metadata.members().stream())

@@ -1,6 +1,7 @@
 package io.cutline.cluster.state;
 
 import io.cutline.core.wire.Added;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -34,12 +35,17 @@ public record GroupInfo(
      *
      * @param number rises with each, from 1 on
      * @param excused an accepted loss left the group one member, and it has had no second since
+     * @param returnsToOne how often the metadata has since gone back to one voter, with nothing lost
      */
     public record Rescue(
             int number,
             List<String> survivors,
-            @Added(tag = 0) boolean excused) {
-        public static final Rescue NONE = new Rescue(0, List.of(), false);
+            @Added(tag = 0) boolean excused,
+            @Added(tag = 1) int returnsToOne) {
+        public static final Rescue NONE = new Rescue(0, List.of(), false, 0);
+
+        private static final Comparator<Rescue> BY_AGE =
+                Comparator.comparingInt(Rescue::number).thenComparingInt(Rescue::returnsToOne);
     }
 
     /** A started group. */
@@ -106,9 +112,9 @@ public record GroupInfo(
         return Math.min(members.size(), target.size()) / 2 + 1;
     }
 
-    /** Only a rescue takes a group back to one member. So if this holds, {@code other} is the older, whatever else it says. */
+    /** Each return to one member is counted in the rescue. So if this holds, {@code other} is the older, whatever else it says. */
     public boolean hasOutgrown(GroupInfo other) {
-        return members.size() > 1 && other.members.size() == 1 && rescue.number() >= other.rescue.number();
+        return members.size() > 1 && other.members.size() == 1 && Rescue.BY_AGE.compare(rescue, other.rescue) >= 0;
     }
 
     /** Whether the log of this node's replica may name no other voter. */
@@ -120,9 +126,12 @@ public record GroupInfo(
         return members.size() > 1 && target.size() == 1;
     }
 
-    /** This group when its move has ended. The metadata's return to one voter counts as a rescue, or it would seem outgrown. */
+    /** This group when its move has ended. The metadata's return to one voter is counted, or it would seem outgrown. */
     public GroupInfo arrived() {
-        return shardCount == 0 && isShrinkingToOne() ? rescuedOn(target) : settledOn(target);
+        int returns = rescue.returnsToOne() + (shardCount == 0 && isShrinkingToOne() ? 1 : 0);
+        return settledOn(target)
+                .with(new Rescue(rescue.number(), rescue.survivors(), false, returns))
+                .excusedIf(rescue.excused());
     }
 
     /** Whether the voters are changing. */
@@ -139,7 +148,11 @@ public record GroupInfo(
 
     /** If this group has one member, says whether an operator has chosen to go on with it alone. */
     public GroupInfo excusedIf(boolean chosen) {
-        Rescue marked = new Rescue(rescue.number(), rescue.survivors(), chosen && members.size() == 1);
+        return with(
+                new Rescue(rescue.number(), rescue.survivors(), chosen && members.size() == 1, rescue.returnsToOne()));
+    }
+
+    private GroupInfo with(Rescue marked) {
         return new GroupInfo(id, firstShard, shardCount, members, target, abandoned, learners, started, marked);
     }
 
@@ -158,7 +171,7 @@ public record GroupInfo(
                 List.of(),
                 Learners.NONE,
                 true,
-                new Rescue(number, survivors, false));
+                new Rescue(number, survivors, false, 0));
     }
 
     public GroupInfo movingTo(List<String> nodes) {

@@ -34,6 +34,12 @@ class RecoverySimulationTest {
         Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
     }
 
+    /** What is left of bug 33: nothing is lost, but the best log is one that may not stand. */
+    @Test
+    void expectedToFailThreeFaultsWhileTwoVotersAddAThirdStillLeaveNoLeader() {
+        assertThat(moving(9613, Bug.NONE).run()).get().asString().contains("recover");
+    }
+
     @Test
     void aMoveThatLosesAnyOneNodeAtAnyStepGoesOnWithoutIt() {
         Seeds.run(

@@ -1,0 +1,133 @@
+package io.cutline.cluster;
+
+import static io.cutline.cluster.TestCluster.PATIENCE;
+import static io.cutline.cluster.TestCluster.eventually;
+import static io.cutline.cluster.TestCluster.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
+
+import io.cutline.cluster.meta.MetadataClient;
+import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+
+/** A group with one voter has no quorum to contradict an old or a copied disk. */
+@Execution(CONCURRENT)
+class OnlyVoterTest {
+    @TempDir
+    Path root;
+
+    /** Only its thread for the metadata hangs, which is as if it woke with a write waiting, and came to that first. */
+    @Test
+    void aNodeThatWasReplacedByACopyOfItsDiskAcknowledgesNothing() throws IOException {
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 4, 0);
+            cluster.write("a", 40);
+            eventually()
+                    .until(() -> cluster.groups("a").stream()
+                            .anyMatch(group -> group.hosts().equals(List.of("n3"))));
+            cluster.stop(3);
+            Path copy = cluster.copyDisk(3);
+            cluster.start(3).awaitGreen();
+            ClusterNode predecessor = cluster.node(3);
+            try {
+                ((MetadataClient) predecessor.catalog()).listen(_ -> woken.join());
+                cluster.admin().createIndex("news", IndexSettings.DEFAULT, TestCluster.MAPPING);
+                eventually().until(() -> !cluster.state().isUp("n3"));
+                assertThat(cluster.startAs(4, "n3", copy).joined()).succeedsWithin(PATIENCE);
+
+                CompletableFuture<Void> write = CompletableFuture.runAsync(
+                        () -> cluster.write(predecessor, "a", 40), Thread::startVirtualThread);
+                throughout().until(() -> !write.isDone() || write.isCompletedExceptionally());
+            } finally {
+                woken.complete(null);
+            }
+            eventually().until(() -> predecessor.catalog().stillNamed().isCompletedExceptionally());
+        }
+    }
+
+    /** Or one old disk and a power cut would make the cluster forget an index that has three copies. */
+    @Test
+    void nothingIsPlacedOnNewNodesWhileTheMetadataIsOnOneDisk() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.admin().drain("n1", true).join();
+            cluster.admin().drain("n2", true).join();
+            eventually().until(() -> cluster.state().metadata().hosts().size() == 1);
+            cluster.createIndex("a", 1, 2);
+            List<Path> obstacles = Stream.of(1, 2)
+                    .map(node -> cluster.folder(node, cluster.state().metadata()))
+                    .toList();
+            for (Path obstacle : obstacles) {
+                eventually().until(() -> Files.notExists(obstacle));
+                Files.createFile(obstacle);
+            }
+            cluster.admin().drain("n1", false).join();
+            cluster.admin().drain("n2", false).join();
+
+            CompletableFuture<Void> created =
+                    CompletableFuture.runAsync(() -> cluster.createIndex("b", 1, 2), Thread::startVirtualThread);
+            throughout()
+                    .until(() -> cluster.state()
+                            .dataGroups()
+                            .allMatch(group -> group.hosts().size() == 1));
+            for (Path obstacle : obstacles) {
+                Files.delete(obstacle);
+            }
+            eventually().until(() -> created.isDone() && !cluster.state().awaitsSecondVoter());
+            cluster.createIndex("c", 1, 2);
+            cluster.awaitGreen();
+        }
+    }
+
+    @Test
+    void aSoleSeedThatHasShrunkToOneVoterAdmitsNobody() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 2).startedByHand().start(0, 1)) {
+            cluster.awaitGreen();
+            cluster.admin().drain("n1", true).join();
+            eventually().until(() -> cluster.state().metadata().hosts().size() == 1);
+            cluster.crash(1);
+            cluster.stop(0);
+            cluster.seeds(1);
+            cluster.start(0).awaitHealth(Health.Status.YELLOW);
+
+            cluster.start(2);
+            throughout().until(() -> cluster.node(2).clusterId().isEmpty());
+        }
+    }
+
+    /** Bug 4, which is still open for a cluster that has several nodes and one seed. What the seed acknowledged is at least kept. */
+    @Test
+    void expectedToFailASoleSeedOfAGrownClusterStillGoesOnAloneFromAnOldDisk() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.stop(0);
+            Path fromItsTimeAlone = cluster.copyDisk(0);
+            cluster.start(0, 1, 2).awaitHealth(Health.Status.YELLOW);
+            eventually().until(() -> cluster.groups("a").getFirst().members().size() == 3);
+            cluster.awaitGreen();
+
+            cluster.crash(0, 1, 2);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.startedByHand().start(0).awaitHealth(Health.Status.YELLOW);
+            cluster.write("a", 20);
+            cluster.start(1, 2).awaitGreen();
+
+            assertThat(cluster.count("a")).as("of 20 that were acknowledged").isZero();
+            String group = cluster.groups("a").getFirst().id().toString();
+            assertThat(cluster.disk(0).resolve("forgotten"))
+                    .isDirectoryContaining(kept -> kept.getFileName().toString().startsWith(group));
+        }
+    }
+}
