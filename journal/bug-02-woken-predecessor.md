@@ -21,8 +21,21 @@ metadata's own group would have had no fence while it lacks a leader. The nonces
 **The test.** `PredecessorTest`, on real Ratis. Three of its four cases fail without the fix; the fourth shows that the woken node is taken back
 if its replacement dies. The script now has no write acknowledged on the woken side, and none lost.
 
-**The cost.** Each append carries about 12 bytes and a name for each voter, and each term check a nonce for each group. We did not time that.
-Nothing stored has changed. Nodes from before this fix refuse the new fields, so they cannot be in one cluster with newer ones.
+**The cost.** Each append carries about 12 bytes and a name for each node that has had a replica since the group's last recovery election, and each term check a nonce for each group. We did not time that.
+Nothing stored has changed. Nodes from before this fix cannot read the new fields, so `WIRE_VERSION` is now 5, and the two refuse each other when they connect
+(`OlderBuildTest`). An upgrade stops every node.
 
-**What is left.** A group with one voter has no quorum to remember anything. If the replacement was started on a *copy* of the disk, both
-nodes lead it until the woken one hears that its name is taken, and exits.
+**What is left.** A group's only voter that wakes *and reaches nobody* still acknowledges writes, which a replacement on a copy of its disk lacks
+(`repro/woken_predecessor_of_only_replica.py cut-off`, expected to fail). It sees just what it would if the other nodes had died, and must then go on. Nor can the
+replacement hold back, since it looks like the same disk at a new address. Two processes that advertise one address are not told apart either; that was not staged.
+
+**Attacked.** Someone who had not written the fix broke it in two ways, and both are mended.
+
+- *A removed voter's seat was forgotten.* A leader told only of its present voters. A follower whose log still named the replaced node lost that seat with the next heartbeat,
+  and then made a second majority with the predecessor, on real Ratis. Seats now stay, also those of learners. `PredecessorTest.itMakesNoMajorityWithAVoterThatMissedItsRemoval` failed before.
+- *A group with one voter.* With its replacement on a copy of the disk, the woken node acknowledged 7 writes of 7 in a healthy network, and all were lost
+  (`repro/woken_predecessor_of_only_replica.py`). Now a node that has stalled for 2.5 s doubts its [`NameClaim`](../cluster/src/main/java/io/cutline/cluster/meta/NameClaim.java). An only
+  voter holds its answers until a leader of the metadata, confirmed since, has let it have its name, and gives none while the name is taken. The script then had none acknowledged.
+  `OnlyVoterTest.aNodeThatWasReplaced…` fails without it. After such a stall those answers wait for a poll or two, or some 4 to 5 s if the metadata is away.
+
+Five voters, and `PlainVote` beside forced voters, were only reasoned through. A replacement can also [end a deletion too soon](bug-08c-forced-deletion.md).

@@ -17,4 +17,12 @@ each node all the others as seeds at every start, and says so with a hidden flag
 which the manual already advised against.
 
 **What is left.** A cluster that grew from one seed before this fix is not stopped. It still warns in its logs, and is at risk until its founder gets more seeds.
-So is one whose operator takes the other seeds out again.
+So is one whose operator takes the other seeds out again, or brings a node back with its folder to a cluster that has shrunk to one seed.
+`OnlyVoterTest.expectedToFailASoleSeed…` asserts that loss. Its old disk and flags are those of a single node of that build, so no fix lets every such folder open under the flags that it had.
+
+**Attacked.** Someone who had not written the fix found three things.
+
+- A power cut while the cluster grows [could lose an index with three replicas](bug-new-metadata-on-one-disk.md). That is fixed.
+- A cluster that had [shrunk to one voter](bug-34-metadata-loses-its-majority.md), and still listed the drained node, admitted newcomers with one seed. It no longer does (`OnlyVoterTest.aSoleSeedThatHasShrunk…`, which failed before).
+- Where the bug is still open, the seed deleted the only copy of what it had acknowledged, once it had been refilled. A replica that its group has outgrown is now moved to `forgotten/`, with a warning,
+  whether or not it took writes. That costs its room until an operator deletes it. An index that the seed created meanwhile, or a group that has left that node, can still be deleted.

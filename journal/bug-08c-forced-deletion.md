@@ -9,3 +9,9 @@ such a deletion, and then the loss of two machines would keep a name taken for g
 
 So the plain deletion waits, and only the operator's word that the nodes are gone for good ends that wait. `forget-node` is the same word. If it is untrue, writes are lost to
 an index that the operator has deleted, through an override that says it loses data. Nothing was changed. [Deleting an index](deleting-an-index.md#the-way-out) has the rest.
+
+**Attacked.** Someone else looked for a fix, and found none either. `repro/cut_off_node_writes_to_deleted_index.py` shows the bug, and is expected to fail.
+
+Starting a new machine under a node's name is the same word again, and needs no override. The new one says that it has closed the index, the deletion ends, and the old one can wake beside a node that
+is cut off (`repro/replaced_node_writes_to_deleted_index.py`, also expected to fail). This one could be fixed, and we did not try: a deletion could count only replicas that their group had admitted. But it
+would then wait for a dead node whenever another had restarted, or a replica was being rebuilt.

@@ -12,6 +12,8 @@ lead to one node only. Comparing the lists as text would have refused two spelli
 
 **The tests.** `FormingTest.aSoleSeedAdmitsNobodyUntilItHasAnother` and `DiscoveryTest.seedsWhoseListsDifferFoundNoTwoClusters` fail without the fixes.
 
-**The cost.** Founding waits until each seed has heard its own seeds, which is a round of greetings more. Greetings have one more field, which older nodes skip.
+**The cost.** Founding waits until each seed has heard its own seeds, which is a round of greetings more. Greetings have one more field.
 
 **What is left.** Lists that share no node are two clusters, and nothing can say otherwise. A cluster that grew from one seed before this fix is as it was.
+
+**Attacked.** Someone who had not written the fix read it, and tried [the sole seed](bug-04-sole-seed.md). A greeting that came just as the cluster was founded could have been answered with the roster, past the check. The order is now safe; that race was not staged.

@@ -13,13 +13,17 @@ In the second case the metadata never went below three voters, or two, so the dr
 - A drained node that holds no shard leaves the metadata even if nobody can replace it. `_cat/nodes` counts a draining node's replica of the metadata.
 
 Going back to one voter needed care, since an old disk that says "I am alone" is the one kind that nobody can contradict. The step starts from two voters at rest and is never given up. The roster on disk says so before the log can,
-so that the node waits for every seed if it starts from that disk, and its folder gets the mark that an index's replica gets. The step is recorded as a rescue, or other nodes would take the new state for one from before the cluster grew.
+so that the node waits for every seed if it starts from that disk, and its folder gets the mark that an index's replica gets. The step is counted in the metadata, or other nodes would take the new state for one from before the cluster grew.
 
 **Tests.** `MoveTest.votersThatAreDownGo…` and `noVoterGoes…`, `PlacementPlannerTest.theMetadataKeeps…` and `aDrainedNodeLeaves…`, and `ShrinkingTest`. The simulation of moves uses the same rule for removals.
 The planner's random histories now let the metadata lose a drained voter, and no other.
 
 **Cost.** A removal takes a round of messages more, and a second more if a voter is silent. It waits while it would leave no majority up. Draining an empty node of three, or of two, lowers the metadata's voters at once,
-so the cluster bears no further loss until that is undone. After a step to one voter, nodes take the precautions that follow a loss of metadata, although nothing was lost.
-No format or message changed.
+so the cluster bears no further loss until that is undone.
+The count is an added field.
 
 **Left.** A voter that dies between the leader's question and the commit can still stop a group that had none to spare, until it returns. If the last voter loses its disk during the step to one, an operator has to accept the loss.
+
+**Attacked.** Someone who had not written the fix found that the step to one voter, which was first recorded as a rescue, passed for a loss of metadata ever after. By the code, the node that left kept its replica in
+`forgotten/` with a false warning, and adding a field needed a leader in every group. The step now has a count of its own, and `ShrinkingTest` asserts that it is no rescue. The way up from one voter [could lose an index](bug-new-metadata-on-one-disk.md), and
+[a sole seed could grow again](bug-04-sole-seed.md); both are fixed. An old disk from the middle of the step was only reasoned through.

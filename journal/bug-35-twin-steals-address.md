@@ -14,4 +14,5 @@ Reaching the wrong process is [safe](bug-02-woken-predecessor.md), so this is on
 
 **The cost.** A node that has moved is reached one greeting later: up to 1 s, if its old address is silent.
 
-**What is left.** A twin that asks a newly elected leader before the real node does is given the name, and the real node exits.
+**Attacked.** Someone who had not written the fix took up what it had left: a twin that asked a newly elected leader first was given the name, and the real node would have exited. A new leader now
+counts each node that is listed as up as heard at its election (`NameClaimTest.aNewLeaderKeepsAName…`, which failed before). So nodes that all restart at new addresses join up to 3 s later.

@@ -7,6 +7,9 @@ That sender also gave the leaver entries which the others might lack, and the si
 
 **The fix.** Such a `Replicator` sends nothing, and has Ratis drop it as it starts. So the leader need not resign.
 
-**Test.** `MoveTest.aLeaderThatWasElectedDuringARemovalCanAddThatVoterAgain`. The script may no longer reach the case, since a removal now waits for the voter that it stalls.
+**Test.** `MoveTest.aLeaderThatWasElectedDuringARemovalCanAddThatVoterAgain`.
 
 **Cost.** None.
+
+**Attacked.** Someone who had not written the fix undid it, and the script still said `ok`: a removal now waits for the voter that it stalled. The script now stalls that voter just after it has answered,
+and requires an election during the removal. It shows the bug with the fix undone, and says `ok` with it.

@@ -1,0 +1,14 @@
+# A growing cluster forgot an index that had three replicas
+
+**How it showed.** A single node grew to three, and the metadata's new voters were slow to open. An index got its three replicas and acknowledged a write. After a power cut the first node
+had an old disk. Health was green, and the index was gone (`repro/growing_cluster_forgets_index.py`). That is one lost disk, which promise 5 covers.
+
+**The cause.** Indices and the metadata grew side by side. While the metadata has one voter, nothing but that disk says which indices exist, and where.
+
+**The fix.** While the metadata has one voter and another node could vote (`ClusterState.awaitsSecondVoter`), its leader plans no move of an index, and creating an index waits.
+
+**The test.** `OnlyVoterTest.nothingIsPlacedOnNewNodesWhileTheMetadataIsOnOneDisk` fails without the fix. The script now finds the write.
+
+**The cost.** Replicas begin to move only when the metadata has grown. If a new voter cannot open its replica, none moves, and creating an index fails with 503 after 30 s, until that node is mended, stopped or drained.
+
+**What is left.** Fields and users that are changed in that time are on one disk, like everything in a cluster of one.
