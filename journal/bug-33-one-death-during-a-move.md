@@ -31,6 +31,6 @@ No format or message changed. `PlainVote` uses parts of Ratis that are not publi
 has stopped inside the change. The best log is then one that may not stand, and an operator has to accept the loss. That takes three faults.
 `RecoverySimulationTest.expectedToFailThreeFaults…` asserts it, and needs another seed if the simulation's random stream shifts.
 
-**Attacked.** Someone who had not written the fix went through `PlainVote` with forced, removed, refilled and learning voters, on paper, and found no way to a second leader.
+**Attacked.** Someone who had not written the fix went through `PlainVote` with forced, removed, refilled and learning voters, on paper, and found no way to a second leader. In one run on real Ratis, a leader that two forced voters had left behind, with the longer log, did not get back in.
 A move beside a replaced node did give one, through [the fix of bug 2](bug-02-woken-predecessor.md). The planted `STOPPED_VOTER_COUNTED` now brings the old voting with it, and still tests its own rule:
 it stuck 6 of 700 seeds, and the old voting alone none.

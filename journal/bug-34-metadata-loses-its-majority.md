@@ -26,4 +26,4 @@ The count is an added field.
 
 **Attacked.** Someone who had not written the fix found that the step to one voter, which was first recorded as a rescue, passed for a loss of metadata ever after. By the code, the node that left kept its replica in
 `forgotten/` with a false warning, and adding a field needed a leader in every group. The step now has a count of its own, and `ShrinkingTest` asserts that it is no rescue. The way up from one voter [could lose an index](bug-new-metadata-on-one-disk.md), and
-[a sole seed could grow again](bug-04-sole-seed.md); both are fixed. An old disk from the middle of the step was only reasoned through.
+[a sole seed could grow again](bug-04-sole-seed.md); both are fixed. Nothing was lost with old disks from six moments in and just after the step, nor by `accept-metadata-loss` once the cluster had grown again.
