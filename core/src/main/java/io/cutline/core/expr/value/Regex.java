@@ -33,9 +33,15 @@ public final class Regex {
     private static final Pattern READ_OTHERWISE =
             Pattern.compile("\\\\[^dDsSwWnrtf]|\\(\\?[^:]|\\[[.=]|\\[:[<>^]|\\{\\d+(,\\d*([^\\d}]|$)|[^\\d,}]|$)");
 
+    private static final String RANGE_END = "(?:-(?:\\\\.|[^\\]]))?";
+
+    /** It must end where RE2 ends it. There a {@code [} that ends a range begins no named class. */
+    private static final String CLASS = "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])"
+            + RANGE_END + ")*\\]";
+
     /** A count, whose upper bound is the group; or an escape, a class or a character. */
-    private static final Pattern ITEM = Pattern.compile(
-            "\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|\\[\\^?\\]?(?:\\[:[a-z]+:\\]|\\\\.|[^\\]])*\\]|.", Pattern.DOTALL);
+    private static final Pattern ITEM =
+            Pattern.compile("\\{(?:\\d+,)?(\\d+),?\\}|\\\\.|" + CLASS + "|.", Pattern.DOTALL);
 
     /** A count, an escape, a named class, the start of a list in brackets, which is the group, or a character. */
     private static final Pattern PIECE =

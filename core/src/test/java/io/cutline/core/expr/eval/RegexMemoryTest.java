@@ -13,6 +13,8 @@ import io.cutline.core.memory.MemoryAccount;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegexMemoryTest {
     /** A hundred thousand instructions, which take five megabytes and more. */
@@ -48,6 +50,23 @@ class RegexMemoryTest {
         assertThat(countMatches("[a-z]{1,100}@[a-z]{1,100}\\.[a-z]{2,10}")).isEqualTo(1);
         assertThat(peakBytes).isLessThan(1 << 20);
         assertThatThrownBy(() -> countMatches("((a{1000}){1000}){1000}")).hasMessageContaining("too large");
+    }
+
+    /** Were a class thought to end elsewhere than it does, the repetitions or brackets after it would be misread. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[!-[:alpha:](a{1000}){1000}]",
+                "[^!-[:alpha:](a{1000}){1000}]",
+                "[\\!-[:alpha:](a{1000}){1000}]",
+                "(a{1000}[]-a-[:alpha:](]){1000}",
+                "(a{1000}[\\d-[:alpha:](]){1000}",
+                "(a{1000}[-[:alpha:](]){1000}",
+                "[a-](a{1000}){1000}]",
+                "[]-](a{1000}){1000}]"
+            })
+    void noClassHidesARepetition(String pattern) {
+        assertThatThrownBy(() -> countMatches(pattern)).hasMessageContaining("too large");
     }
 
     private int countMatches(String... patterns) {
