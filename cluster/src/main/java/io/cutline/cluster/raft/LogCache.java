@@ -47,7 +47,8 @@ final class LogCache implements AutoCloseable {
 
     /**
      * Called often, in turn with the replica's appends. Ratis cannot read an open file back, so one that is too much to keep is
-     * closed early, and dropped the next time.
+     * closed early, and dropped the next time. That waits until all of it is synced: as Ratis closes a file it counts the rest as
+     * synced, though it ignores a sync that fails and leaves the file's name unsynced.
      */
     void trim() {
         if (trimBefore(Long.MAX_VALUE)) {
@@ -56,7 +57,10 @@ final class LogCache implements AutoCloseable {
         SegmentedRaftLog files = (SegmentedRaftLog) log.get();
         try (AutoCloseableLock _ = files.writeLock()) {
             Object open = open();
-            if (files.isOpened() && open != null && 2 * bytesOf(open) > bytes()) {
+            if (files.isOpened()
+                    && open != null
+                    && 2 * bytesOf(open) > bytes()
+                    && files.getFlushIndex() >= (long) call(END, open)) {
                 reflect(() -> CLOSE_FILE.invoke(WORKER.get(files), open));
                 reflect(() -> ROLL.invoke(cache(), false));
             }

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import static io.cutline.cluster.raft.TestGroup.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +36,31 @@ class LogCacheTest {
             group.stop("a", "b", "c");
             group.start("a", "b", "c");
             group.assertWhole();
+            awaitSmallCaches(group);
+        }
+    }
+
+    /** As it closes a file, Ratis counts all in it as synced. But it ignores a sync that fails, and does not sync the file's name. */
+    @Test
+    void aFileIsNotClosedEarlyWhileItHasEntriesToSync() throws IOException {
+        try (TestGroup group = new TestGroup(root, SETTINGS, "a")) {
+            group.write(1, 0);
+            TestGroup.Node leader = group.leader();
+            RatisRun run = ((RatisReplica) leader.replica).running();
+            LogFolder folder = ((RatisReplica) leader.replica).folder();
+            long first = run.last().index() + 1;
+            // Each sync begins under this lock.
+            synchronized (folder) {
+                for (long index = first; index < first + 3; index++) {
+                    leader.replica.submit(leader.term(), new byte[2 * (int) CACHE_BYTES]);
+                    long appended = index;
+                    eventually().until(() -> run.last().index() >= appended);
+                    run.cache().trim();
+                }
+            }
+            eventually().until(() -> run.syncedIndex() >= first + 2);
+
+            assertThat(group.log("a").segments()).allMatch(segment -> segment.start() <= first);
             awaitSmallCaches(group);
         }
     }

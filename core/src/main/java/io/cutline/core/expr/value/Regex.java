@@ -36,8 +36,8 @@ public final class Regex {
     private static final String RANGE_END = "(?:-(?:\\\\.|[^\\]]))?";
 
     /** It must end where RE2 ends it. There a {@code [} that ends a range begins no named class. */
-    private static final String CLASS = "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])"
-            + RANGE_END + ")*\\]";
+    private static final String CLASS =
+            "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])" + RANGE_END + ")*\\]";
 
     /** A count, whose upper bound is the group; or an escape, a class or a character. */
     private static final Pattern ITEM =
