@@ -22,3 +22,6 @@ Its requests are now refused for their headers, so we also ran it with 190 heade
 **Cost.** The limit of 200 headers, and a short shared lock for each message that is read, which we did not measure.
 
 **Left.** Inboxes are bounded beside the memory pool, and not in it.
+
+**Attacked.** Someone who had not written the fix had 900 clients of a node with 1 GB connect at once, each with its first login and a write of 300 KB. All got 201, so the
+bound on strangers' inboxes turned none away. No new flood was tried.

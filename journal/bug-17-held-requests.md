@@ -17,3 +17,6 @@ log just after. So such a change now names its `Author`, whom the log judges whe
 node refuses.
 
 **Left.** Any other request that has arrived whole is not stopped, though it may wait some seconds for a leader. Nor is an open cursor.
+
+**Attacked.** Someone who had not written the fix kept SQL connections open across their user's deletion. A portal that was bound before it, a prepared statement, a repeated query,
+`COPY`, `EXPLAIN` and the catalog gave nothing afterwards, also once a user of the same name and password had been made again.

@@ -26,3 +26,7 @@ There is one new call, `meta.users`.
 **Left.** An unacknowledged change does not hold on the cut-off majority, which we think cannot be helped. A node that an operator has
 forgotten, or whose groups' loss was accepted, is not waited for. An open SQL connection on a cut-off node can still read the catalog tables
 that need no lease.
+
+**Attacked.** Someone who had not written the fix found that the script no longer tested it: any answer to the deletion but 200 passed, even none at all. It now takes only a 503 that names
+the cut-off node, and checks that the deletion holds elsewhere at once, and on that node when it is back. With `replicated` the deletion must be acknowledged, and the node must refuse the user
+at once and 30 s later. Both say `ok`, and a first draft of both failed on the old build. With `unacknowledged` it shows what is left, and is expected to fail. Moves and forgotten nodes were not tried.

@@ -26,3 +26,6 @@ connect again. A port without security no longer has the 60 s limit on a SQL gre
 
 **Left.** Handshakes on the client ports share the users' network threads, so a flood of them can slow clients, though not Raft or cuts.
 A flood from a client's own address can push out its login.
+
+**Attacked.** Someone who had not written the fix had 900 SQL clients, and then 900 HTTP clients, log in at once to a node with 1 GB and 20,000 files. All were served. Then 3,000 idle connections
+came from one address: 1,800 of them were closed, and none of 50 older ones from another. With 4,096 files a port keeps only 256 strangers, and no such burst was tried there.

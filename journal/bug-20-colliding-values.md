@@ -22,5 +22,9 @@ The script says `ok`.
 format or protocol changed.
 
 **What is left.** Lucene's own table of ids and keywords, during a flush, uses that same MurmurHash. On its own, outside a node, 32,768 colliding byte strings took it 5 s, against
-15 ms for others. They were not valid UTF-8, as a client's would have to be, so this has not been shown on a node. One memtable bounds the time, but other flushes may wait
+15 ms for others. One memtable bounds the time, but other flushes may wait
 for it. A fix could end a segment early once many of its values share a hash.
+
+**Attacked.** Someone who had not written the fix read every use of `SeededHash`, and found none that is stored or sent: the partitions that it chooses are one node's own files. Joins, groups and
+views on two nodes, each with its own secret, gave right answers. But Lucene's table can be reached after all: `colliding_keywords_slow_a_flush.py` makes 65,536 colliding keywords of valid UTF-8,
+which cost a node 24 CPU-s where others cost 8. It is expected to fail.

@@ -15,3 +15,5 @@ Each test fails with its fix taken out, and the script passes. Found by reading,
 
 **Left.** If the folder itself is another account's, as a mounted volume may be, only the folders of replicas are closed, and the node warns.
 Logs and backups follow the umask.
+
+**Attacked.** Someone who had not written the fixes read them, found nothing, and ran nothing new against them.

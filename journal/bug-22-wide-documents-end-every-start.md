@@ -31,3 +31,7 @@ machine, 15 of the first script's 16 writes waited past their 20 s and got 503, 
 read from the log a second time, and an update reads its old document twice. What that costs ordinary writes was not measured. No format or protocol changed.
 
 **What is left.** The lanes are bounded, but lie in the heap's slack and not in the pool. The leader admits wide writes by their bytes, not by how long its queue for turns is, so they get 503 where 429 would be kinder.
+
+**Attacked.** Someone who had not written the fix wrote wide texts, rewrites and deletes to 48 groups on three nodes of 512 MB, through seven kills and pauses, two of all nodes at once. All 9,785 acknowledged
+writes held, and no node ended by itself. But ordinary work does wait. While three clients sent texts of 15 MB without a stop, another index that took bulks of text
+had its flushes queue behind theirs. Its single writes and `GET`s waited up to 9 s, and up to 4% got 429. Queries were not delayed. That is not fixed.

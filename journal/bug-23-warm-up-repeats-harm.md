@@ -16,3 +16,5 @@ The three scripts of this bug say `ok`. By hand, a folder in which the older bui
 An older build skips the new field.
 
 **Left.** The mark protects the node that replays. Should a replayed query end only some other node, it is run again at each start of the first, until it is a day old.
+
+**Attacked.** Someone who had not written the fix read it, found nothing, and ran nothing new against it.

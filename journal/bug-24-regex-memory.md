@@ -12,3 +12,7 @@ it now follows the nesting. The limit on that size is unchanged.
 
 **Cost.** A pattern is compiled once a batch and not once a scan: 65.9 CPU-ms for 300,000 rows against 63.8, in one run each. The charge is for the worst case, 200 bytes an instruction, so a pattern near the limit takes
 200 MB of `cutline.query_memory` for each thread that runs it, and on a heap of 1 GB it may be refused. An invalid pattern of over a thousand instructions now fails only when a row reaches it.
+
+**Attacked.** Someone who had not written the fix ended a node with one pattern of 36 characters, which the old estimate would have refused. The new estimate took `[!-[:alpha:]` for the start of a
+longer class, where RE2 reads a range and ends the class, and so it missed the repetitions that followed. It now reads ranges as RE2 does. `RegexMemoryTest.noClassHidesARepetition` fails
+without that. Of 173,000 random valid patterns, five had compiled to over twice their estimate, and now none does. Patterns with hundreds of groups did no harm.

@@ -19,3 +19,7 @@ is stopped breaks its class for good, so the one that parses uses `Effort.unstop
 a function of text 22.9 and 22.6, a `LIKE` 12.0 and 12.6, a join 7.8 and 9.0. The rounds of one build differed by more than that.
 
 **Left.** One operation of the JDK on numerics of 130,000 digits is not divided: on very busy cores a `power` ran 0.6 s past its timeout, and the reading of one such literal nearly 2 s.
+
+**Attacked.** Someone who had not written the fix ran twelve queries (`match` on memtables, numeric joins, long keywords, patterns) from ten connections on two nodes with one core each, beside writes, with
+timeouts from 2 ms and views on. Nothing deadlocked, and the 517 answers that came were right, as were all twelve afterwards. In two earlier runs with heavier constants, two of the queries ran into the limit of 60 s;
+alone they took 14 s. A view whose patch had become endless, and twelve other endless statements, stopped using their cores after their timeouts. Relays were not tried.

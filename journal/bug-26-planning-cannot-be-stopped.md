@@ -15,3 +15,5 @@
 **Cost.** A statement that takes over 200 ms to plan loses that much, and twice as many statements can be in planning at once.
 
 **Left.** Such a statement still waits behind other slow ones, until they end or it times out. Splitting a text into tokens is not stopped; it is linear, and at most a million tokens.
+
+**Attacked.** Someone who had not written the fix read where the planner catches errors, for a stopped plan that might be cached, and found none. No new statement was run against it.

@@ -10,3 +10,5 @@ gigabytes. That took the pool from everything else, and joins of another index w
 **The test.** `SharedPoolTest.aMemtablesIndexOfTermsIsCountedOnce` fails without the fix. The script says `ok`.
 
 **The cost.** None.
+
+**Attacked.** Someone who had not written the fix ran `match` on memtables beside joins and writes for 50 s. No query was refused for memory.
