@@ -113,10 +113,6 @@ final class Inbox {
         return handle(gate::report);
     }
 
-    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
-        return handle(() -> new RecoveryElection.Answer(gate.promise(claim.term(), claim.last())));
-    }
-
     void requireFollower(long term) {
         if (!gate.mayFollow(term)) {
             throw ErrorCode.UNAVAILABLE.error("this replica takes nothing from the leader of term ", term);

@@ -65,7 +65,7 @@ public final class RatisHost implements RaftHost {
         route(
                 RecoveryElection.PROMISE,
                 RecoveryElection.Claim::group,
-                (replica, claim) -> replica.inbox().promise(claim));
+                RatisReplica::promise);
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
     }

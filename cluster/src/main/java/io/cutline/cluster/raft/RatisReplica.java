@@ -234,6 +234,10 @@ final class RatisReplica implements RaftReplica, LogView {
         });
     }
 
+    CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
+        return inbox.handle(() -> recoveryElection.answer(claim));
+    }
+
     CompletableFuture<Void> receive(Calls.Pieces sent) {
         return errand(() -> {
             inbox.requireFollower(sent.term());

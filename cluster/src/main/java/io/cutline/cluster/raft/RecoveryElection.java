@@ -3,6 +3,7 @@ package io.cutline.cluster.raft;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -26,11 +28,22 @@ import java.util.stream.Stream;
  *
  * <p>An old or half-filled log may name voters of long ago, whose logs are as short since they are joining again. So a
  * replica that has not been trusted since it started also needs a report from each member that its owner names.
+ *
+ * <p>The claimant's owner may be out of date too. So a newcomer or learner, whose short log says nothing of what it once held as a
+ * voter, promises only to a claimant that has heard from each member that its own owner names.
  */
 final class RecoveryElection {
-    public record Claim(UUID group, long term, Machine.Position last) {}
+    /** @param heard the nodes whose reports the claim rests on */
+    public record Claim(
+            UUID group,
+            long term,
+            Machine.Position last,
+            @Added(tag = 0) List<String> heard) {}
 
-    public record Answer(Optional<RecoveryGate.Promise> promise) {}
+    /** @param wantsMembers it was refused because some member had not been heard */
+    public record Answer(
+            Optional<RecoveryGate.Promise> promise,
+            @Added(tag = 0) boolean wantsMembers) {}
 
     static final Rpc<UUID, RecoveryGate.Report> REPORT =
             Rpc.of("raft.report", Rpc.Lane.CONTROL, UUID.class, RecoveryGate.Report.class);
@@ -63,7 +76,11 @@ final class RecoveryElection {
     /** Absent until the owner has named the members. No roll is called before then. */
     private volatile Optional<List<String>> witnesses = Optional.empty();
 
+    private volatile Optional<List<String>> members = Optional.empty();
     private volatile boolean knowsVoters;
+
+    /** For one round only, since a member that is gone for good must not hold up a group whose voters were forced. */
+    private final AtomicBoolean membersWanted = new AtomicBoolean();
 
     RecoveryElection(
             UUID group,
@@ -90,6 +107,7 @@ final class RecoveryElection {
 
     /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
     void expect(List<String> members, List<String> target) {
+        this.members = Optional.of(members);
         witnesses = Optional.of(
                 members.size() > 2
                         ? members
@@ -99,6 +117,17 @@ final class RecoveryElection {
     /** From now on, the log's own word on the voters is enough. */
     void trustVoters() {
         knowsVoters = true;
+    }
+
+    /** Called in turn with the replica's other messages. */
+    Answer answer(Claim claim) {
+        boolean heardEnough = knowsVoters
+                || members.filter(named -> named.contains(transport.self())
+                                || claim.heard().containsAll(named))
+                        .isPresent();
+        return heardEnough
+                ? new Answer(gate.promise(claim.term(), claim.last()), false)
+                : new Answer(Optional.empty(), true);
     }
 
     private void tick() {
@@ -123,7 +152,7 @@ final class RecoveryElection {
 
     private CompletableFuture<Boolean> call(Voters voters) {
         Set<String> asked = new LinkedHashSet<>(voters.all());
-        if (!knowsVoters) {
+        if (membersWanted.getAndSet(false) || !knowsVoters) {
             asked.addAll(witnesses.orElseThrow());
         }
         return askAll(List.copyOf(asked), node -> transport.call(node, REPORT, group, TIMEOUT))
@@ -171,10 +200,11 @@ final class RecoveryElection {
                         .orElseThrow();
         List<String> others =
                 voters.all().stream().filter(node -> !node.equals(self)).toList();
+        List<String> heard = List.copyOf(reports.keySet());
         return promise(
                         self,
-                        new Claim(group, term, reports.get(self).logPosition().last()))
-                .thenCompose(own -> askAll(others, node -> promise(node, new Claim(group, term, own.last())))
+                        new Claim(group, term, reports.get(self).logPosition().last(), heard))
+                .thenCompose(own -> askAll(others, node -> promise(node, new Claim(group, term, own.last(), heard)))
                         .thenApply(promises -> log.voters().equals(voters) && take(term, own, promises)));
     }
 
@@ -185,9 +215,12 @@ final class RecoveryElection {
     }
 
     private CompletableFuture<RecoveryGate.Promise> promise(String node, Claim claim) {
-        return transport
-                .call(node, PROMISE, claim, PROMISE_TIMEOUT)
-                .thenApply(answer -> answer.promise().orElseThrow());
+        return transport.call(node, PROMISE, claim, PROMISE_TIMEOUT).thenApply(answer -> {
+            if (answer.wantsMembers()) {
+                membersWanted.set(true);
+            }
+            return answer.promise().orElseThrow();
+        });
     }
 
     /** Fails unless every node answers. */

@@ -167,11 +167,10 @@ final class ModelRaft implements LogView {
         node.serve(VOTE, (from, vote) -> CompletableFuture.completedFuture(onVote(from, vote)));
         node.serve(APPEND, (from, append) -> CompletableFuture.completedFuture(onAppend(from, append)));
         node.serve(RecoveryElection.REPORT, (_, _) -> CompletableFuture.completedFuture(report()));
+        recoveryElection = new RecoveryElection(GROUP, node, node, this, gate, admissions);
         node.serve(
                 RecoveryElection.PROMISE,
-                (_, claim) -> CompletableFuture.completedFuture(
-                        new RecoveryElection.Answer(gate.promise(claim.term(), claim.last()))));
-        recoveryElection = new RecoveryElection(GROUP, node, node, this, gate, admissions);
+                (_, claim) -> CompletableFuture.completedFuture(recoveryElection.answer(claim)));
         expectMembers(members);
         if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ELECTION_BY_A_MAJORITY) {
             recoveryElection.trustVoters();

@@ -244,9 +244,9 @@ class StaleDiskTest {
             group.assertWhole();
             group.stop("a", "b", "c");
             group.start("a");
-            RecoveryElection.Claim claim = new RecoveryElection.Claim(group.id(), 1000, new Machine.Position(999, 999));
+            RecoveryElection.Claim claim =
+                    new RecoveryElection.Claim(group.id(), 1000, new Machine.Position(999, 999), List.of());
             Supplier<Optional<RecoveryGate.Promise>> promise = () -> ((RatisReplica) group.node("a").replica)
-                    .inbox()
                     .promise(claim)
                     .join()
                     .promise();
