@@ -96,7 +96,7 @@ public final class Detours implements Transport {
         return send(node, rpc, request, timeout);
     }
 
-    /** For calls that all nodes make to one, which could not bear their pings too. They take the detours found for others. */
+    /** For calls that all nodes make to one, which could not bear their pings too. They take the detours found for others, and keep them. */
     public Transport withoutPings() {
         return new Transport() {
             @Override
@@ -122,6 +122,8 @@ public final class Detours implements Transport {
         if (via.isEmpty()) {
             reply = direct.call(node, rpc, request, timeout);
         } else {
+            // A way round is known only while the node is pinged.
+            health.watch(node);
             var envelope = new Envelope(self(), node, rpc.name(), rpc.request().encode(request), timeout.toMillis());
             reply = map(direct.call(via.get(), forwards.get(rpc.lane()), envelope, timeout), rpc.reply()::decode);
         }

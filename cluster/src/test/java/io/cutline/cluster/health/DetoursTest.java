@@ -26,6 +26,7 @@ class DetoursTest {
     private final Simulation sim = new Simulation(1);
     private final Map<String, Detours> transports = new TreeMap<>();
     private final List<String> handled = new ArrayList<>();
+    private List<String> inUse = NODES;
 
     @BeforeEach
     void breakTheLink() {
@@ -35,7 +36,7 @@ class DetoursTest {
         for (String name : NODES) {
             SimNode node = sim.start(name);
             PeerHealth health = new PeerHealth(node, node);
-            node.repeat(Duration.ofSeconds(1), () -> NODES.forEach(health::watch));
+            node.repeat(Duration.ofSeconds(1), () -> inUse.forEach(health::watch));
             transports.put(name, new Detours(node, node, health, () -> state));
         }
         transports.get("b").serve(ECHO, (from, word) -> {
@@ -68,6 +69,19 @@ class DetoursTest {
         sim.node("c").orElseThrow().pause();
         assertThat(call("first", Duration.ofSeconds(2))).isCompletedExceptionally();
         assertThat(call("second", Duration.ofMillis(10))).isCompletedWithValue("second from a");
+    }
+
+    /** As a node of a large cluster does, whose only business with the metadata's leader is to poll it. */
+    @Test
+    void callsWithoutPingsKeepTheWayRoundThatTheyTake() {
+        sim.run(Duration.ofSeconds(2));
+        inUse = List.of();
+        for (int second = 0; second < 40; second++) {
+            CompletableFuture<String> reply =
+                    transports.get("a").withoutPings().call("b", ECHO, "word", Duration.ofSeconds(20));
+            sim.run(Duration.ofSeconds(1));
+            assertThat(reply).as("after %d s", second).isCompletedWithValue("word from a");
+        }
     }
 
     @Test
