@@ -54,6 +54,11 @@ public final class MetadataClient implements Catalog {
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
     private volatile Consumer<String> watch = _ -> {};
+
+    /** A voter whose last poll timed out. It is polled on the side, so that the search for its successor does not wait for it. */
+    private Optional<String> silent = Optional.empty();
+
+    private CompletableFuture<?> pollOfSilent = CompletableFuture.completedFuture(null);
     private int nextCandidate;
     private int misses;
     private int nameRefusals;
@@ -197,7 +202,14 @@ public final class MetadataClient implements Catalog {
             return;
         }
         String node = leader.orElse(candidates.get(Math.floorMod(nextCandidate, candidates.size())));
+        if (leader.isEmpty() && silent.equals(Optional.of(node))) {
+            pollOnTheSide(node);
+            nextCandidate = candidates.indexOf(node) + 1;
+            scheduler.schedule(retryPause(candidates), this::poll);
+            return;
+        }
         VersionedState base = versionedState;
+        long askedNanos = scheduler.nanoTime();
         CompletableFuture<Void> heard = base.state().version() == 0
                 ? transport
                         .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
@@ -209,7 +221,12 @@ public final class MetadataClient implements Catalog {
         }
         heard.whenCompleteAsync(
                 (_, failure) -> {
-                    leader = failure == null ? Optional.of(node) : Optional.empty();
+                    leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
+                    if (failure == null) {
+                        silent = Optional.empty();
+                    } else if (base.state().version() > 0 && hasTimedOut(askedNanos)) {
+                        silent = Optional.of(node);
+                    }
                     // After a miss, go on from the node that missed: coming straight back to it may cost
                     // another timeout.
                     nextCandidate = candidates.indexOf(node) + 1;
@@ -218,6 +235,17 @@ public final class MetadataClient implements Catalog {
                             failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
                 },
                 scheduler);
+    }
+
+    private boolean hasTimedOut(long askedNanos) {
+        return scheduler.nanoTime() - askedNanos
+                > MembershipTimeouts.of(state()).hold().multipliedBy(2).toNanos();
+    }
+
+    private void pollOnTheSide(String node) {
+        if (pollOfSilent.isDone()) {
+            pollOfSilent = ask(node).thenRunAsync(() -> leader = leader.or(() -> Optional.of(node)), scheduler);
+        }
     }
 
     private CompletableFuture<Void> ask(String node) {
@@ -229,8 +257,9 @@ public final class MetadataClient implements Catalog {
                         deletion.groups().stream().map(GroupInfo::id).allMatch(hasClosed))
                 .map(Deletion::index)
                 .collect(Collectors.toCollection(TreeSet::new));
-        // Clients may be waiting for this poll's lease, or for the next poll's word that the replicas have closed.
-        Duration hold = lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
+        // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
+        // replicas have closed.
+        Duration hold = leader.isEmpty() || lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
         long askedNanos = scheduler.nanoTime();
         return transport
                 .call(
