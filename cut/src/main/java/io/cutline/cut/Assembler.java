@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,6 +54,7 @@ final class Assembler {
     private final MetadataBlob metadataBlob;
 
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
+    private final Set<UUID> vouchedGroups = new HashSet<>();
     private final Deque<Round> unasked = new ArrayDeque<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
@@ -102,6 +104,7 @@ final class Assembler {
                 .map(GroupInfo::id)
                 .toList();
         groupHeardNanos.keySet().retainAll(new HashSet<>(groups));
+        vouchedGroups.retainAll(groupHeardNanos.keySet());
         Map<UUID, Long> silent = new LinkedHashMap<>();
         for (UUID group : groups) {
             long silence = now - heardNanos(group);
@@ -130,6 +133,7 @@ final class Assembler {
             if (!answers.groups().isEmpty()) {
                 round.add(answers);
                 endEpochsWithLosses(whenAsked, round, answers.groups()::containsKey);
+                vouchedGroups.addAll(answers.groups().keySet());
                 answers.groups().keySet().forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
                 publishNewest();
             }
@@ -168,9 +172,13 @@ final class Assembler {
                 .ifPresent(round -> publish(round, state));
     }
 
+    /** A new index holds up no other while its groups open and elect their leaders. */
     private boolean isWorthWaitingFor(IndexInfo index) {
-        return index.groups().stream()
-                .allMatch(group -> scheduler.nanoTime() - heardNanos(group.id()) < PATIENCE_NANOS);
+        boolean hasBegun = ledger.highest().containsKey(index.uuid())
+                || index.groups().stream().allMatch(group -> vouchedGroups.contains(group.id()));
+        return hasBegun
+                && index.groups().stream()
+                        .allMatch(group -> scheduler.nanoTime() - heardNanos(group.id()) < PATIENCE_NANOS);
     }
 
     private void publish(Round round, ClusterState state) {

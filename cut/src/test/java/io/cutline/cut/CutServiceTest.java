@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -40,6 +43,19 @@ class CutServiceTest {
     void idleIndicesStayFresh() {
         for (int i = 0; i < 100; i++) {
             world.sim.run(Duration.ofMillis(333));
+            assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                    .isLessThan(400);
+        }
+    }
+
+    @Test
+    void aNewIndexHoldsUpNoCutWhileItHasNoLeader() {
+        List<String> nodes = List.of("n2", "n3", "n4");
+        var groups = List.of(new GroupInfo(new UUID(7, 0), 0, 1, nodes, nodes));
+        world.state = world.state.withIndex(
+                new IndexInfo("new", new UUID(7, 7), 0, true, new IndexSettings(1, 2, 100), Mapping.EMPTY, groups));
+        for (int i = 0; i < 40; i++) {
+            world.sim.run(Duration.ofMillis(100));
             assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
                     .isLessThan(400);
         }
