@@ -66,6 +66,17 @@ class CatalogTest {
         }
     }
 
+    @Test
+    void anObjectThatIsJoinedToTextGivesItsName() throws SQLException {
+        String query = """
+            SELECT 'in ' || oid::regclass AS a, 20::regtype || '!' AS b, concat(oid::regclass, '.') AS c, concat_ws('/', 1, oid::regclass) AS d
+            FROM pg_class WHERE relname = 'parts'""";
+        try (var statement = connection.createStatement()) {
+            assertThat(rows(statement.executeQuery(query), "a", "b", "c", "d"))
+                    .containsExactly("in parts bigint! parts. 1/parts");
+        }
+    }
+
     /** From its fifth run the driver keeps the statement on the server. */
     @Test
     void aPreparedStatementSeesNewIndices() throws SQLException {

@@ -57,6 +57,11 @@ final class TermBinder {
                 : value;
     }
 
+    /** A term that is about to become text. */
+    private Expr named(Term term) {
+        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type()) ? shown(term) : expr(term);
+    }
+
     /** TRUE for an absent one. */
     Expr condition(Term term, String construct) {
         return term == null ? Expr.TRUE : Binder.at(term.at(), () -> typing.condition(bind(term), construct));
@@ -118,6 +123,9 @@ final class TermBinder {
             case Term.Case choice -> choice(choice);
             case Term.Cast cast -> cast(cast);
             case Term.Collated collated -> collated(expr(collated.operand()));
+            case Term.Call call
+            when call.name().equals("concat") || call.name().equals("concat_ws") ->
+                new CallBinder(binder, scope).call(call, this::named);
             case Term.Call call ->
                 new CallBinder(binder, scope).call(call, Typing.isAggregate(call.name()) ? this::bind : this::expr);
             case Term.Scalar scalar -> scalar(scalar);
@@ -187,7 +195,9 @@ final class TermBinder {
 
     private Expr infix(String symbol, Term left, Term right) {
         boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
-        if (!rows || !OPPOSITES.containsKey(symbol)) {
+        if (symbol.equals("||")) {
+            return typing.operator(symbol, named(left), named(right));
+        } else if (!rows || !OPPOSITES.containsKey(symbol)) {
             return typing.operator(symbol, expr(left), expr(right));
         }
         List<Expr> lefts = items(left);

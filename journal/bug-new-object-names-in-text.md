@@ -1,0 +1,13 @@
+# An object that was joined to text gave its number
+
+**How it showed.** `'in ' || oid::regclass` gave `in 311358504` where PostgreSQL gives `in parts`. So did `concat` and `concat_ws`, and the same with `regtype`.
+
+**Cause.** Such a value is an oid, which became a name only where it was selected or cast to text.
+
+**Fix.** The operands of those three become names too. It comes from the [refused work](refused-work.md).
+
+**Test.** `CatalogTest.anObjectThatIsJoinedToTextGivesItsName` failed before.
+
+**Cost.** None.
+
+**What is left.** The cast must be the operand itself. One inside a `CASE` or a `coalesce` is still a number.
