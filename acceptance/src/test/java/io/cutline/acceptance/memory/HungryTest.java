@@ -108,6 +108,15 @@ class HungryTest {
     }
 
     @Test
+    void aWideDocumentIsReadBackWhole() {
+        String source = "{\"pad\":\"" + "€😀x".repeat(WIDE_CHARACTERS / 8) + "\"}";
+        cluster.rest(0).put("/changing/_doc/read", " " + source + "\n").require();
+        assertThat(IntStream.range(0, NODES))
+                .allMatch(node ->
+                        cluster.rest(node).get("/changing/_doc/read").body().endsWith(":" + source + "}"));
+    }
+
+    @Test
     void noMixOfStatementsAndDocumentsEndsANode() {
         long seed = Long.getLong("hungry.seed", 1);
         for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {

@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 
 /** Writes and real-time reads of documents, from any node. Futures complete on the scheduler's thread. */
 public final class Documents {
@@ -36,6 +37,9 @@ public final class Documents {
 
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
+
+    /** A document up to this size is read without any memory being charged. A wider one takes a second call. */
+    static final int NARROW_BYTES = 256 << 10;
 
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
 
@@ -211,11 +215,28 @@ public final class Documents {
                         .thenApply(result -> ((Result.Mapped) result).mapping()));
     }
 
-    /** The document as of some moment during the call. */
-    public CompletableFuture<Lookup> get(IndexInfo index, String id) {
+    /**
+     * The document as of some moment during the call.
+     *
+     * @param makeRoom is told how many more bytes a wide document needs, before that is fetched. It runs on a thread of its own, and may throw
+     */
+    public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
+        return get(index, id, NARROW_BYTES, makeRoom);
+    }
+
+    private CompletableFuture<Lookup> get(IndexInfo index, String id, int mostBytes, IntConsumer makeRoom) {
         int shard = index.shardOf(id);
-        return LeaderCall.start(context, index, index.groupOf(shard), new Operation.Get(shard, id))
-                .thenApply(result -> ((Result.Found) result).lookup());
+        return LeaderCall.start(context, index, index.groupOf(shard), new Operation.Get(shard, id, mostBytes))
+                .thenCompose(result -> {
+                    if (!(result instanceof Result.TooWide(int bytes))) {
+                        return CompletableFuture.completedFuture(((Result.Found) result).lookup());
+                    }
+                    // With some to spare, since the document may be growing.
+                    int roomBytes = bytes + bytes / 8;
+                    return CompletableFuture.runAsync(
+                                    () -> makeRoom.accept(roomBytes - mostBytes), Thread::startVirtualThread)
+                            .thenCompose(_ -> get(index, id, roomBytes, makeRoom));
+                });
     }
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */

@@ -3,6 +3,7 @@ package io.cutline.cluster.data;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import io.cutline.shard.Lookup;
 import io.cutline.shard.Write;
@@ -47,8 +48,9 @@ final class GroupCalls {
             }
         }
 
+        /** @param mostBytes the largest document that the sender has room for, or 0 for any */
         @Tag(1)
-        record Get(int shard, String id) implements Operation {}
+        record Get(int shard, String id, @Added(tag = 1) int mostBytes) implements Operation {}
 
         @Tag(2)
         record Count() implements Operation {}
@@ -86,5 +88,9 @@ final class GroupCalls {
 
         @Tag(3)
         record Mapped(Mapping mapping) implements Result {}
+
+        /** In place of a document that the sender has no room for. */
+        @Tag(4)
+        record TooWide(int bytes) implements Result {}
     }
 }

@@ -9,6 +9,7 @@ import io.cutline.cluster.raft.LeaderLog;
 import io.cutline.cluster.raft.NotAppended;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.wire.Codec;
@@ -88,7 +89,7 @@ final class GroupLeader {
         }
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply);
-            case Operation.Get(int shard, String id) -> reveal(request.term(), new Result.Found(get(shard, id)));
+            case Operation.Get get -> read(request.term(), get);
             case Operation.GetMapping _ -> reveal(request.term(), new Result.Mapped(machine.mapping()));
             case Operation.Count _ ->
                 reveal(
@@ -97,6 +98,25 @@ final class GroupLeader {
                                 .mapToLong(Shard::count)
                                 .sum()));
         };
+    }
+
+    private CompletableFuture<Reply> read(long term, Operation.Get get) {
+        Lookup lookup = get(get.shard(), get.id());
+        int bytes = lookup instanceof Lookup.Found found ? found.source().length : 0;
+        if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
+            return reveal(term, new Result.TooWide(bytes));
+        }
+        if (bytes <= Documents.NARROW_BYTES) {
+            return reveal(term, new Result.Found(lookup));
+        }
+        if (!admission.admitRead(bytes)) {
+            return CompletableFuture.completedFuture(new Reply.Refused(
+                    ErrorCode.OVERLOADED, "the shard's leader has too many large documents under way"));
+        }
+        // The caller gets a dependent future, so that the memory is given back even if it gives up.
+        return reveal(term, new Result.Found(lookup))
+                .whenComplete((_, _) -> admission.release(bytes))
+                .copy();
     }
 
     private Lookup get(int shard, String id) {

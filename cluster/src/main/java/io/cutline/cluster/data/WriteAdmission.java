@@ -44,6 +44,11 @@ public final class WriteAdmission {
         return Optional.empty();
     }
 
+    /** For a large document that has been read, while it waits to be sent. Writes come first. */
+    boolean admitRead(int bytes) {
+        return underWay.usedBytes() <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+    }
+
     /** True somewhat before writes are refused, which leaves time to hand over. */
     boolean isShortOfSpace() {
         return freeBytes() < 2 * reserveBytes;

@@ -259,7 +259,9 @@ public final class MetadataClient implements Catalog {
                 .collect(Collectors.toCollection(TreeSet::new));
         // Clients may be waiting for this poll to find the leader, for its lease, or for the next poll's word that the
         // replicas have closed.
-        Duration hold = leader.isEmpty() || lease.isRunningOut() || closed.size() < deletions.size() ? pace.retryPause() : pace.hold();
+        Duration hold = leader.isEmpty() || lease.isRunningOut() || closed.size() < deletions.size()
+                ? pace.retryPause()
+                : pace.hold();
         long askedNanos = scheduler.nanoTime();
         return transport
                 .call(

@@ -62,10 +62,7 @@ public final class RatisHost implements RaftHost {
                 RecoveryElection.REPORT,
                 group -> group,
                 (replica, _) -> replica.inbox().report());
-        route(
-                RecoveryElection.PROMISE,
-                RecoveryElection.Claim::group,
-                RatisReplica::promise);
+        route(RecoveryElection.PROMISE, RecoveryElection.Claim::group, RatisReplica::promise);
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
     }

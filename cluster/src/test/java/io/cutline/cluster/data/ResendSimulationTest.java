@@ -222,7 +222,7 @@ class ResendSimulationTest {
                     // A new node knows no leader, so it may well ask a deposed one.
 
                     readsOfAcknowledged.add(
-                            documentsOn(sim.start("reader of " + id)).get(index, id));
+                            documentsOn(sim.start("reader of " + id)).get(index, id, _ -> {}));
                 }
             });
         }

@@ -5,12 +5,14 @@ import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
 import io.cutline.core.memory.MemoryUse;
+import io.netty.buffer.ByteBufHolder;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * Charges clients' requests to a child of the memory pool. A request that finds no room takes it from those that are waiting for
@@ -20,14 +22,23 @@ public final class Budget {
     /** A client is slow once its request has waited this long for it, in all. */
     private static final long SLOW_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** What reading a byte of its reply takes off that time. So a client that reads a megabyte a second is never slow. */
+    private static final long FORGIVEN_NANOS_PER_BYTE = 1000;
+
     private final ChildPool pool;
+    private final LongSupplier nanoTime;
     private final long capacityBytes;
 
     /** Those that hold memory and are waiting for their clients. */
     private final Set<Share> waiting = new LinkedHashSet<>();
 
     public Budget(ChildPool pool) {
+        this(pool, System::nanoTime);
+    }
+
+    public Budget(ChildPool pool, LongSupplier nanoTime) {
         this.pool = pool;
+        this.nanoTime = nanoTime;
         capacityBytes = pool.limitBytes();
     }
 
@@ -46,7 +57,7 @@ public final class Budget {
 
     /** Ends the requests of slow clients, the largest first, until this many more bytes fit. Ends none if that would not be enough. */
     private synchronized boolean endSlowRequests(long bytes) {
-        long now = System.nanoTime();
+        long now = nanoTime.getAsLong();
         List<Share> slow = waiting.stream()
                 .filter(share -> share.waitedNanos + (now - share.waitingSinceNanos) >= SLOW_NANOS)
                 .sorted(Comparator.comparingLong(share -> -share.heldBytes))
@@ -93,8 +104,16 @@ public final class Budget {
             heldBytes += bytes;
         }
 
+        /** For what cannot be split, and so may have the whole budget if that is less. */
+        public void growAtMost(long bytes) {
+            grow(Math.min(bytes, capacityBytes - heldBytes));
+        }
+
         /** As {@link Client#send}. If another request takes this one's memory while it waits, the connection is dropped. */
         public void send(Client to, Object message) {
+            long bytes =
+                    message instanceof ByteBufHolder piece ? piece.content().readableBytes() : 0;
+            waitedNanos = Math.max(0, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
             boolean waits = to.isSending() && startWaiting(to::drop);
             try {
                 to.send(message);
@@ -130,7 +149,7 @@ public final class Budget {
         private boolean startWaiting(Runnable giveUp) {
             synchronized (Budget.this) {
                 giveUpClient = giveUp;
-                waitingSinceNanos = System.nanoTime();
+                waitingSinceNanos = nanoTime.getAsLong();
                 return heldBytes > 0 && waiting.add(this);
             }
         }
@@ -138,7 +157,7 @@ public final class Budget {
         /** False if its memory has been taken. */
         private boolean stopWaiting() {
             synchronized (Budget.this) {
-                waitedNanos += System.nanoTime() - waitingSinceNanos;
+                waitedNanos += nanoTime.getAsLong() - waitingSinceNanos;
                 return waiting.remove(this);
             }
         }

@@ -1,5 +1,6 @@
 package io.cutline.server.rest;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.cutline.cluster.data.Documents;
 import io.cutline.cluster.state.Catalog;
@@ -16,6 +17,7 @@ import io.cutline.shard.Lookup;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +25,8 @@ import java.util.Optional;
 
 /** One document at a time, and counting and refreshing. */
 public final class DocumentEndpoints {
+    private static final int PIECE_BYTES = 16 << 10;
+
     private static final String REFRESH = "refresh";
     private static final String IF_SEQ_NO = "if_seq_no";
     private static final String IF_TERM = "if_primary_term";
@@ -90,7 +94,10 @@ public final class DocumentEndpoints {
     private Reply get(Request request) {
         String id = Action.checkedId(request.segment("id"));
         IndexInfo index = documents.resolve(request.segment("index")).join();
-        Lookup lookup = documents.get(index, id).join();
+        // A wide document arrives in a message, and is copied out of that.
+        Lookup lookup = documents
+                .get(index, id, bytes -> request.memory().growAtMost(2L * bytes))
+                .join();
         boolean found = lookup instanceof Lookup.Found;
         return new Reply.Streamed(found ? 200 : 404, json -> {
             json.writeStartObject();
@@ -100,13 +107,35 @@ public final class DocumentEndpoints {
                 case Lookup.Found(Version version, byte[] source) -> {
                     WriteJson.version(json, version);
                     json.writeFieldName("_source");
-                    json.writeRawValue(new String(source, StandardCharsets.UTF_8).strip());
+                    writeSource(json, source);
                 }
                 case Lookup.Deleted(Version version) -> WriteJson.version(json, version);
                 case Lookup.Missing _ -> {}
             }
             json.writeEndObject();
         });
+    }
+
+    /** In pieces, since the whole as a string would take up to twice its size again. */
+    private static void writeSource(JsonGenerator json, byte[] source) throws IOException {
+        int from = 0;
+        int end = source.length;
+        while (source[from] != '{') {
+            from++;
+        }
+        while (source[end - 1] != '}') {
+            end--;
+        }
+        json.writeRawValue("");
+        while (from < end) {
+            int to = Math.min(from + PIECE_BYTES, end);
+            // Not in the middle of a character.
+            while (to < end && (source[to] & 0xC0) == 0x80) {
+                to++;
+            }
+            json.writeRaw(new String(source, from, to - from, StandardCharsets.UTF_8));
+            from = to;
+        }
     }
 
     private Reply count(Request request) {

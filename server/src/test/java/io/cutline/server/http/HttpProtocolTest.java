@@ -1,9 +1,12 @@
 package io.cutline.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.core.CutlineException;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.server.FakeSessions;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Ports;
@@ -19,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,7 +35,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpProtocolTest {
     private final FakeSessions sessions = new FakeSessions();
-    private final Budget budget = new Budget(1 << 20);
+    private volatile LongSupplier clock = System::nanoTime;
+    private final Budget budget =
+            new Budget(MemoryPool.alone(MemoryUse.HTTP_REQUESTS, 1 << 20), () -> clock.getAsLong());
     private final Ports ports = new Ports();
     private final CompletableFuture<Void> gate = new CompletableFuture<>();
     private int port;
@@ -81,6 +87,23 @@ class HttpProtocolTest {
                     return false;
                 }
             });
+        }
+    }
+
+    @Test
+    void aClientThatReadsSteadilyKeepsItsReplyHoweverLong() throws IOException, InterruptedException {
+        clock = () -> 0;
+        post("/long", "x".repeat(400 << 10));
+        for (int megabyte = 1; megabyte <= 40; megabyte++) {
+            assertThat(socket.getInputStream().readNBytes(1 << 20).length).isEqualTo(1 << 20);
+            long nanos = Duration.ofMillis(50).toNanos() * megabyte;
+            // Lets the node fill the socket again, so that the time passes while it waits. Passing does not depend on
+            // it.
+            Thread.sleep(30);
+            clock = () -> nanos;
+            try (Budget.Share other = budget.newShare()) {
+                assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
+            }
         }
     }
 
