@@ -1,4 +1,52 @@
-# The work that was left out
+# The refused work
 
-2b570f3 holds some 50,000 lines that never landed: window functions, arrays, aliases, roles, `import`, splitting groups, rolling upgrades, and speed work. CI refused them for [one test](bug-51-test-of-the-metadata-blob.md), and
-no outside check has seen them. Their own commits were not kept, so they are one commit, and the next returns the tree to f5f98ea. To take the work up again, start from `git diff f5f98ea 2b570f3`.
+The last round's final work did not pass CI. Its last commit is 2b570f3, on f5f98ea, and it can be taken up from there. It is mostly features and speed work, some 25,000 lines, and
+those stay out. But its journal also records bugs that f5f98ea has. This is what became of each. Bugs in its own features (splits, aliases, roles, keys as numbers, upgrades, new joins) are not listed.
+
+## Brought over
+
+| bug | |
+| --- | --- |
+| A former voter could become a second leader | [fixed](bug-new-former-voter-elected.md) |
+| `'text' \|\| x::regclass` gave a number | [fixed](bug-new-object-names-in-text.md) |
+| Many `GET`s of a wide document ended nodes | [fixed](bug-new-reads-of-a-wide-document.md) |
+| A client that read steadily lost its reply | [fixed](bug-new-steady-reader-dropped.md) |
+| A new index held up every cut (seeds 708 and 710) | [fixed](bug-new-new-index-holds-up-cuts.md) |
+| The search for the metadata's leader came back to the silent one | [fixed](bug-new-silent-metadata-leader.md) |
+| The fault check chose ports that outgoing connections may take (seed 406) | It now asks Linux for that range. `PortsTest` tests the new choice, so it could not be run on the old |
+
+The refused work had no fix for [bug 57](bug-57-way-round-forgotten.md), which got a new one.
+
+## Fixed in another way
+
+| bug | |
+| --- | --- |
+| `accept-data-loss` emptied intact groups just after a restart | [bug 3](bug-03-override-deletes-intact-replicas.md) |
+| Wide texts for many groups at once ended all nodes | [bug 22](bug-22-wide-documents-end-every-start.md) |
+| Compiled regular expressions filled the heap | [bug 24](bug-24-regex-memory.md) |
+| `LIKE`, `translate` and the folding of constants could not be stopped | [bugs 25](bug-25-expressions-cannot-be-stopped.md) and [26](bug-26-planning-cannot-be-stopped.md) |
+| Raft's caches were not counted | [bug 27](bug-27-ordinary-writes-end-nodes.md) |
+| A report failed a replica while Ratis closed itself | [bug 52](bug-52-report-while-ratis-closes.md) |
+
+A statement's uncharged literals, and a view's answer that a cursor holds, belong to bugs 29 and 28.
+
+## Left open
+
+None of these was staged again here. That f5f98ea has them is the word of that journal, or follows from the code being the same.
+
+| bug | why its fix was not taken |
+| --- | --- |
+| Packet loss at one node ages cuts beyond 5 s (bug 42, seed 512) | Counting two stalls as lag worked under 40% loss. But followers then took the lead from sound nodes, in floods of writes and on busy machines, which aged cuts to 4.1 s. A milder rule made that rarer, did not end it, and never met real loss |
+| Cold nodes refuse their usual load (bug 44; seeds 700, 712, 715 and others) | Four of its five versions were wrong. The last still failed seed 700, and the older code passed the same seeds on the same machines |
+| Cold nodes on a full machine give cuts of 3 s, and slow first queries | Apart from the new index, the changes were tuning of flushes, columns and the compiler, with no gain on the reference set-up |
+| Crowded nodes collect garbage so often that a flood of writes is served at 61% (seed 230) | The old code did not fail in that comparison, and the collector's new settings were suspected of the takeovers above |
+| With 600 replicas a node, the last index returns 45 to 67 s after a power loss | Speed work, timed once |
+| Dozens of one-core nodes collapse under their own polls, probes and hedges, and all look for a new metadata leader at once | Speed work, built on a second set of timings, and not run at 256 nodes |
+| A slow new assembler among hundreds of groups ages cuts beyond 5 s | Shown only in simulation, with those timings |
+| A change to the metadata waits 3 s for a paused leader, though the next is known | It broke a promise only during a split, and had no test of its own |
+| Flushed memtables that scans hold, the copies of a bulk's documents and their parsing are not charged (bug 32) | Part of a rework of the pool, which also fails old scans |
+| A `restore` that fails leaves its index half filled | It had no fix |
+| The cache, on by default, makes the p99 of light queries worse | Speed work |
+| Tools that read more of the catalog fail, and columns are listed in no fixed order unless one is asked for | Features |
+
+Its other changes to the fault check serve its features, or only count failures by their kind.
