@@ -14,14 +14,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WideReadTest {
-    private static final IntConsumer NO_ROOM = _ -> {
-        throw ErrorCode.OVERLOADED.error("no room");
-    };
+    private static void refuse(int bytes) {
+        throw ErrorCode.OVERLOADED.error("no room for ", bytes);
+    }
 
     @Test
     void aWideDocumentIsFetchedOnlyOnceItsReaderHasRoom(@TempDir Path root) throws IOException {
@@ -36,8 +35,9 @@ class WideReadTest {
                     .write(index, List.of(new Write.Index("wide", source, Optional.empty())))
                     .join();
 
-            assertThat(documents.get(index, "d0", NO_ROOM).join()).isInstanceOf(Lookup.Found.class);
-            assertThatThrownBy(() -> documents.get(index, "wide", NO_ROOM).join())
+            assertThat(documents.get(index, "d0", WideReadTest::refuse).join()).isInstanceOf(Lookup.Found.class);
+            assertThatThrownBy(() ->
+                            documents.get(index, "wide", WideReadTest::refuse).join())
                     .hasMessageContaining("no room");
             AtomicInteger room = new AtomicInteger();
             Lookup wide = documents.get(index, "wide", room::addAndGet).join();
