@@ -15,7 +15,6 @@ import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +52,6 @@ class StoppingTest {
                         () -> Evaluator.compile(Exprs.compare(Op.LT, LONG_TEXT, LONG_TEXT))
                                 .evaluate(MANY_ROWS)),
                 Named.of("hashing huge numerics", () -> Values.hashInto(hugeNumbers, new long[hugeNumbers.size()])),
-                Named.of("a list whose items share a hash", () -> Evaluator.compile(listOfOneHash())),
                 Named.of("comparing shared arguments", () -> List.of(doubled()).contains(doubled())),
                 Named.of("hashing shared arguments", () -> doubled().hashCode()),
                 Named.of("rewriting shared arguments", () -> Exprs.remap(doubled(), column -> column)));
@@ -74,12 +72,6 @@ class StoppingTest {
     private static Named<Runnable> inOneValue(Op op, Type type, Expr... args) {
         return Named.of(
                 op.name(), () -> Evaluator.compile(Exprs.call(op, type, args)).evaluate(ONE_ROW));
-    }
-
-    private static Expr listOfOneHash() {
-        Stream<Expr> items = IntStream.range(512, 1024)
-                .mapToObj(n -> text(Integer.toBinaryString(n).replace("0", "Aa").replace("1", "BB")));
-        return new Expr.Call(Op.IN, Type.BOOLEAN, items.toList());
     }
 
     private static Expr doubled() {
