@@ -44,6 +44,10 @@ final class Assembler {
      */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** A slow node's groups may each be heard, and yet never all in one round. A round this old waits for them no longer. */
+    private static final long OVERDUE_NANOS =
+            CutCalls.ROUND_LIMIT.minusMillis(500).toNanos();
+
     private static final long REPORT_SILENCE_AFTER_NANOS =
             Duration.ofMillis(500).toNanos();
 
@@ -166,8 +170,9 @@ final class Assembler {
                 indices.stream().filter(this::isWorthWaitingFor).toList();
         rounds.reversed().stream()
                 .filter(round -> round.instant() > publishedInstant)
-                .filter(round -> awaited.stream().allMatch(round::isComplete)
-                        && indices.stream().anyMatch(round::isComplete))
+                .filter(round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS
+                        || awaited.stream().allMatch(round::isComplete))
+                .filter(round -> indices.stream().anyMatch(round::isComplete))
                 .findFirst()
                 .ifPresent(round -> publish(round, state));
     }

@@ -105,6 +105,17 @@ class CutServiceTest {
     }
 
     @Test
+    void anIndexWhoseGroupsAreHeardOnlyByTurnsHoldsUpNoOther() {
+        for (int second = 0; second < 40; second++) {
+            world.declining.clear();
+            world.declining.add(world.groups.get(second % 2).id());
+            world.sim.run(Duration.ofSeconds(1));
+            assertThat(acquire(world.wanted(false, "b"), Duration.ZERO).ageMillis())
+                    .isLessThan(4000);
+        }
+    }
+
+    @Test
     void aNodeThatWasCutOffWaitsBrieflyForAFreshCut() {
         world.sim.network().isolate("n1", world.nodes);
         world.sim.run(Duration.ofSeconds(3));

@@ -25,10 +25,12 @@ import io.cutline.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -89,6 +91,9 @@ final class CutWorld {
 
     /** By node, its shards, where a test has any. */
     final Map<String, LocalShards> shards = new HashMap<>();
+
+    /** The groups whose leaders vouch for no instant just now. */
+    final Set<UUID> declining = new HashSet<>();
 
     private final Bug bug;
     private final Tree tree;
@@ -196,7 +201,7 @@ final class CutWorld {
     }
 
     private Timelines timelines(Map<UUID, Replica> local) {
-        Timelines honest = (group, early, late) -> local.containsKey(group)
+        Timelines honest = (group, early, late) -> local.containsKey(group) && !declining.contains(group)
                 ? local.get(group)
                         .timeline()
                         .committedAt(new Led(local.get(group).raft(), bug), early, late)
