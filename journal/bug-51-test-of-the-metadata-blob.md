@@ -9,3 +9,5 @@ of a lagging copy. It also failed if the lead moved during its 600 posts.
 its version. `AdminTest.theMetadataBlobOutlivesItsLog` keeps the rest. It begins its posts again only if the lead has moved, and now tries an earlier term as well as a later one.
 
 **Cost.** None.
+
+**Attacked.** Someone else read the change, and found the two tests together as strict as the one.

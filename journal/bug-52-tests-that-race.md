@@ -15,3 +15,6 @@
 **Test.** These are tests. Only the first and the last race were seen to happen.
 
 **Cost.** None to the product. No limit, workload or seed changed.
+
+**Attacked.** Someone else read each change. All are as strict as before, except that a test which `Stalls` let off was counted as passed. It now ends as skipped, after its other
+assertions, so CI lists it. A stall at any earlier time in that test still lets it off.

@@ -14,3 +14,5 @@
 `OlderBuildTest` now also opens the folders of f5f98ea, built from the history, after two of its three nodes were killed.
 
 **Cost.** CI takes some minutes longer.
+
+**Attacked.** Someone else read each change, and found none weaker. The six planted bugs were all caught in each of two runs on a very busy machine, which took 12 minutes each.

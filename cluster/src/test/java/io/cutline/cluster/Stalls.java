@@ -7,7 +7,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assumptions;
 
 /**
  * Watches the machine itself, with a thread that sleeps and syncs a byte by turns. Nodes rightly take a stall of the JVM or the
@@ -18,6 +20,7 @@ public final class Stalls implements AutoCloseable {
 
     private final CompletableFuture<Void> watcher;
     private volatile boolean closed;
+    private volatile Optional<String> letOff = Optional.empty();
     private long lastNanos = System.nanoTime();
     private long longestNanos;
 
@@ -50,7 +53,7 @@ public final class Stalls implements AutoCloseable {
         return Duration.ofNanos(Math.max(longestNanos, System.nanoTime() - lastNanos));
     }
 
-    /** Fails with the assertion, unless the machine has stalled for that long, which it then says. */
+    /** Fails with the assertion, unless the machine has stalled for that long. The rest of the test is then still judged. */
     public void assertUnlessStalledFor(Duration stall, Runnable assertion) {
         try {
             assertion.run();
@@ -58,15 +61,15 @@ public final class Stalls implements AutoCloseable {
             if (longest().compareTo(stall) < 0) {
                 throw failure;
             }
-            System.err.printf(
-                    "Not judged, since the machine stalled for %d ms: %s%n",
-                    longest().toMillis(), failure);
+            letOff = Optional.of("not judged, since the machine stalled for " + longest() + ": " + failure);
         }
     }
 
+    /** A test that was let off has not passed, so it ends as skipped. */
     @Override
     public void close() {
         closed = true;
         watcher.join();
+        letOff.ifPresent(Assumptions::abort);
     }
 }
