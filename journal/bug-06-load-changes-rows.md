@@ -14,3 +14,6 @@ if the header has one column.
 without the fix.
 
 **Cost.** A one-column file that ends in a spare blank line now gets a NULL row for it, as in PostgreSQL. With `--id`, each CSV row is parsed once more.
+
+**Attacked.** Files with numbers too long for a `long`, two objects on a line, repeated keys, quoted line breaks and ids that differ only in spelling were loaded
+on three nodes. Each row was kept as spelled or refused aloud. A guessed `double` column rounds a long number, and a `date` drops microseconds, though `_source` keeps both.

@@ -12,3 +12,13 @@ string of statements. A setting of `POST /_sql` that is an object or an array ge
 **Test.** `ImplicitTransactionTest`, by both protocols, `HttpSqlTest.aWholeCutIsNotTakenForNoBound` and `WholeGzipTest`. Each failed without the fix, the last with the JDK's class in place of ours.
 
 **Cost.** Each statement copies its session's changed settings once. A gzip body with padding after it is refused. `DISCARD ALL` is still taken among other statements, where PostgreSQL refuses it.
+
+**Attacked.** Fifty sequences of SQL were compared with PostgreSQL, and the REST parsers were read. The implicit transactions held. Three more things were dropped in silence, and are now refused:
+
+| what was dropped | now | test, which failed without the fix |
+| --- | --- | --- |
+| All of a statement after a zero byte, such as the rest of its `WHERE` | 08P01, as in PostgreSQL | `PgProtocolTest.aZeroByteDoesNotCutAStatementShort` |
+| The body of a `DELETE` or of an override, so that `DELETE /{index}` with a query deleted the whole index | 400, unless the body is `{}` | `DocumentApiTest.nothingIsDestroyedByARequestWhoseBodyWouldBeDropped` |
+| Any setting that ended in `_timeout` or `_mem`, such as `cutline.statement_timeout` | 42704, unless PostgreSQL has it | `SessionTest.aMisnamedLimitIsNotTakenForOneOfPostgresThatChangesNothing` |
+
+A body is still ignored where that destroys nothing, as in a `GET`.

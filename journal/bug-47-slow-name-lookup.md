@@ -9,3 +9,5 @@
 **Test.** `NettyTransportTest.aNameThatIsSlowToFailHoldsUpOnlyItsOwnCalls`. It failed when the lookup was put back on the connection's thread.
 
 **Cost.** A short-lived thread for each new connection to a name. An address in digits needs none.
+
+**Attacked.** By reading only: the order of the lookup and the checks, a lookup that outlasts its connection, and other lookups on the lanes' threads. Nothing was found.

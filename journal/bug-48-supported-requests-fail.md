@@ -43,3 +43,6 @@
 **Test.** `DamagedReplicaTest`, which failed without the fix.
 
 **Cost.** None of these last two has any.
+
+**Attacked.** Documents at the index's limits (a number of 1,000 digits, a key of 50,000 characters, a huge exponent, 10 MB of text, a zero byte, ids with line breaks) were backed up and
+restored without a failure. The other three fixes were only read, and nothing was found.

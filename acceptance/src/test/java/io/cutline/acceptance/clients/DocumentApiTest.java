@@ -54,6 +54,22 @@ class DocumentApiTest {
     }
 
     @Test
+    void nothingIsDestroyedByARequestWhoseBodyWouldBeDropped() {
+        first.put("/narrowed", "").require();
+        first.put("/narrowed/_doc/1", "{}").require();
+        for (Response refused : List.of(
+                first.send("DELETE", "/narrowed/_doc/1", "{\"if_seq_no\": 7, \"if_primary_term\": 7}"),
+                first.send("DELETE", "/narrowed", "{\"query\": {\"term\": {\"n\": 1}}}"),
+                first.post("/narrowed/_accept_data_loss", "{\"dry_run\": true}"),
+                first.post("/_cluster/_accept_metadata_loss", "{\"dry_run\": true}"))) {
+            assertError(refused, 400, "illegal_argument_exception");
+            assertThat(refused.body()).contains("takes no body");
+        }
+        second.get("/narrowed/_doc/1").require();
+        first.send("DELETE", "/narrowed", "{}").require();
+    }
+
+    @Test
     void anIndexHasTheGroupsThatItIsCreatedWith() {
         String definition = "{\"settings\": {\"number_of_shards\": 5, \"number_of_groups\": %s}}";
         for (String wrong : List.of("0", "6", "-1", "\"many\"")) {

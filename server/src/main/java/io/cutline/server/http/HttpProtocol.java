@@ -90,6 +90,9 @@ public final class HttpProtocol implements Protocol {
             caller = authenticator.admit(head.headers(), client);
             route.guard().check(caller, params);
             Request request = new Request(params, bytes, memory, client, caller, wantsPage(head));
+            if (route.method().equals("DELETE")) {
+                request.requireNoBody();
+            }
             response.send(route.endpoint().answer(request), pretty, HttpUtil.isKeepAlive(head));
         } catch (ClientGone gone) {
             throw gone;

@@ -29,6 +29,13 @@ public record Request(
         return params.get("{" + name + "}");
     }
 
+    /** For a request that destroys something, whose body may have been meant to narrow it. */
+    public void requireNoBody() {
+        if (!json().isEmpty()) {
+            throw ErrorCode.BAD_REQUEST.error("this request takes no body, so nothing was done");
+        }
+    }
+
     /** The body as a tree, where no body is an empty object. */
     public ObjectNode json() {
         int treeBytesPerByte = 16;

@@ -46,6 +46,19 @@ final class Message {
         return utf8(text);
     }
 
+    /** The last field. What follows a zero byte inside it would otherwise be dropped: the rest of a WHERE, say. */
+    String lastString() {
+        String text = string();
+        requireEnd();
+        return text;
+    }
+
+    void requireEnd() {
+        if (body.hasRemaining()) {
+            throw ErrorCode.PROTOCOL_VIOLATION.error("invalid message format");
+        }
+    }
+
     /** A list of format codes: true for binary. */
     Formats formats() {
         boolean[] binary = new boolean[uint16()];

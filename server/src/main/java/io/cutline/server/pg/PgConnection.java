@@ -93,12 +93,12 @@ final class PgConnection {
     private void attempt(char type, Message message) {
         try {
             switch (type) {
-                case 'Q' -> query(message.string());
+                case 'Q' -> query(message.lastString());
                 case 'P' -> parse(message);
                 case 'B' -> bind(message);
-                case 'D' -> describe(message.character(), message.string());
+                case 'D' -> describe(message.character(), message.lastString());
                 case 'E' -> execute(portals.get(message.string()), message.int32());
-                case 'C' -> close(message.character(), message.string());
+                case 'C' -> close(message.character(), message.lastString());
                 case 'H' -> out.flush();
                 case 'F' -> throw ErrorCode.UNSUPPORTED.error("the fast-path function call is not supported");
                 // Sync is answered by the caller. The protocol has us ignore what is left of a COPY that was refused.
@@ -138,6 +138,7 @@ final class PgConnection {
         for (int count = message.uint16(); count > 0; count--) {
             declared.add(PgType.declared(message.int32()));
         }
+        message.requireEnd();
         statements.prepare(name, sql, declared);
         out.signal(Signal.PARSE_COMPLETE);
     }
@@ -149,6 +150,7 @@ final class PgConnection {
         sql = statement.sql();
         List<Object> values = Parameters.read(message, statement, session.timeZone());
         Formats formats = message.formats();
+        message.requireEnd();
         statement.columns().ifPresent(columns -> formats.requireFor(columns.size(), "result columns"));
         portals.add(
                 name,

@@ -53,10 +53,15 @@ public final class ClusterEndpoints {
         router.forAnyUser().add("GET", "/", request -> request.wantsPage() ? ConsoleEndpoints.PAGE : identity());
         router.forAnyUser().add("GET", "/_cluster/health", this::health, "wait_for_status");
         router.add("POST", "/_cluster/_init", request -> done(found.apply(timeout(request))));
-        router.add("POST", "/_cluster/_accept_metadata_loss", _ -> done(admin.acceptMetadataLoss()));
+        router.add("POST", "/_cluster/_accept_metadata_loss", this::acceptMetadataLoss);
         router.add("PUT POST", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), true)));
         router.add("DELETE", "/_nodes/{node}/_drain", request -> done(admin.drain(request.segment("node"), false)));
         router.add("DELETE", "/_nodes/{node}", request -> done(admin.forgetNode(request.segment("node"))));
+    }
+
+    private Reply acceptMetadataLoss(Request request) {
+        request.requireNoBody();
+        return done(admin.acceptMetadataLoss());
     }
 
     private Reply identity() {

@@ -89,6 +89,7 @@ public final class IndexEndpoints {
     }
 
     private Reply acceptDataLoss(Request request) {
+        request.requireNoBody();
         admin.acceptDataLoss(request.segment("index")).join();
         return Reply.acknowledged();
     }

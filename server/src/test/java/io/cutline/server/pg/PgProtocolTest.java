@@ -164,6 +164,12 @@ class PgProtocolTest {
     }
 
     @Test
+    void aZeroByteDoesNotCutAStatementShort() throws IOException {
+        assertThat(client.query("rows 1\0 and more")).isEqualTo("E(ERROR,08P01) Z(I)");
+        assertThat(client.parseAndBind("", "rows 1\0\0\0 and more").sync()).isEqualTo("E(ERROR,08P01) Z(I)");
+    }
+
+    @Test
     void encryptionIsRefusedAndANewerMinorVersionNegotiatedDown() throws IOException {
         try (WireClient other = new WireClient(port)) {
             assertThat(other.greet(80877104).readByte()).isEqualTo('N');

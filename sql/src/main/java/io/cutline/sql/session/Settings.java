@@ -27,7 +27,8 @@ final class Settings {
 
     /** Kept but never heeded: an application's own settings, and those of PostgreSQL's that change no result. */
     private static final Pattern INERT = Pattern.compile(
-            "(?!cutline\\.).+\\..+|enable_.+|lc_.+|log_.+|jit.*|.+_cost|.+_mem|.+_timeout|.+_collapse_limit|max_parallel_.+"
+            "(?!cutline\\.).+\\..+|enable_.+|lc_.+|log_.+|jit.*|\\w+_cost|\\w*work_mem|\\w+_collapse_limit|max_parallel_.+"
+                    + "|(lock|deadlock|idle_session|idle_in_transaction_session|transaction|tcp_user)_timeout"
                     + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
                     + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
 

@@ -172,6 +172,16 @@ class SessionTest {
     }
 
     @Test
+    void aMisnamedLimitIsNotTakenForOneOfPostgresThatChangesNothing() {
+        for (String name :
+                List.of("cutline.statement_timeout", "statment_timeout", "idle_cursor_timeout", "cutline.query_mem")) {
+            fails("SET " + name + " = 1", ErrorCode.UNDEFINED_SETTING);
+        }
+        assertThat(run("SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET work_mem = '1MB'"))
+                .containsOnly("SET");
+    }
+
+    @Test
     void anotherNodeReplaysRecentQueriesAndSkipsThoseThatFail() {
         run("SELECT 1; SELECT count(*) FROM orders WHERE buyer_id = 7; SELECT count(*) FROM buyers");
         run("SELECT count(*) FROM orders WHERE status = '" + "x".repeat(20_000) + "'");
