@@ -27,3 +27,6 @@ the shape. The script passes.
 no join's keys enter it. That was not timed. No format or protocol changed.
 
 **Left.** A subquery that is written twice is two subqueries, as in PostgreSQL, and they may differ.
+
+**Attacked.** About 10,000 random statements with subqueries nested up to three deep, in `CASE`, `FILTER`, `LATERAL`, full joins and `WITH`, and under `LIMIT`, were compared
+with PostgreSQL on three nodes. None gave a wrong row. Their inputs had one right answer each, so they test the new plans, and not the agreement of copies. Tight memory was not tried.

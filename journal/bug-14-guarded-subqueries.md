@@ -24,12 +24,17 @@ enters a scan below a semi join, an anti join or a join with a `DISTINCT`. A joi
 joins, as one with a division never was. Only one extreme was timed: a `WHERE` of 250 uncorrelated subqueries that divide took 12 s over three rows, and
 0.2 s before; with 90 it took 0.7 s, and 0.35 s before. No format or protocol changed.
 
-**Left,** by reading. The outcome is an error, never other rows.
+**Left.** The outcome is an error, never other rows. `repro/subqueries_that_still_fail.py` shows the second and the third, and is expected to fail. It also shows that 90 of
+`NOT IN` in one `WHERE` get 54001, as they did before. The first and the last come from reading, and a few tries did not stage them.
 
 - Once any row reaches a subquery, the parts of it that read no outer value run on all their rows. That includes the inner side of an
   equality, as in `w.id = t.id AND w.s::int = t.n`.
-- A `WITH` query that [must be run once](bug-09-copies-that-disagree.md) and reads an outer row runs for all those rows, even if it is used only
-  under a guard.
+- A `WITH` query that [must be run once](bug-09-copies-that-disagree.md), reads an outer row and is used twice may run for all those rows, even if it is
+  used only under a guard.
 - In one `WHERE`, only the first 50 conditions that hold subqueries guard those after them. With no bound, a chain of 250 overflowed the
   engine's stack, which `aLongChainOfGuardsFitsOnTheStack` now checks.
 - Overflow is guarded only in a join's keys and conditions.
+
+**Attacked.** Of the [random statements](bug-09-copies-that-disagree.md), 30 failed where PostgreSQL gives rows, each with a correlated `WITH` query under a guard. Three of them had been answered before the
+fix. A `WITH` query that is named once is no longer pinned, since it has no other use to agree with. That mends 23 of the 30, and `guardsEnterAWithQueryThatIsUsedOnce` failed without it.
+The `WHERE` of 250 was slow because the planner counted the columns below each join again and again. It now takes 6 s on a cold node and 2 s on a warm one, on a busy machine.

@@ -93,6 +93,23 @@ class GuardedSubqueriesTest {
     }
 
     @Test
+    void guardsEnterAWithQueryThatIsUsedOnce(Twins twins) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        String around = """
+                SELECT id, (WITH r AS (SELECT v / t.n AS q FROM u WHERE id >= t.id - 1 ORDER BY id LIMIT 2)
+                  SELECT count(*) FROM u WHERE CASE WHEN t.n <> 0 AND u.id > 0 THEN {use} END) FROM t""";
+        List<Query> queries = Stream.of(
+                        "t.id IN (SELECT q FROM r)",
+                        "t.id NOT IN (SELECT q FROM r)",
+                        "EXISTS (SELECT FROM r WHERE q = 1)",
+                        "(SELECT max(q) FROM r) > 2")
+                .map(use -> Query.of(around.replace("{use}", use)))
+                .toList();
+
+        new Report("a WITH query under a guard", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
+    }
+
+    @Test
     void aLongChainOfGuardsFitsOnTheStack(Twins twins) throws SQLException {
         twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
         String chain = IntStream.range(0, 250)

@@ -50,7 +50,7 @@ record DynamicFilter(int column, int table, int key, Estimate driver) {
     }
 
     static List<DynamicFilter> toLeft(Plan.Join join, List<DynamicFilter> dynamicFilters) {
-        int width = join.left().types().size();
+        int width = leftWidth(join, dynamicFilters);
         return switch (join.kind()) {
             case INNER -> moved(dynamicFilters, column -> column < width ? column : leftPartner(join, column - width));
             case LEFT, SEMI, ANTI -> moved(dynamicFilters, column -> column < width ? column : -1);
@@ -59,12 +59,17 @@ record DynamicFilter(int column, int table, int key, Estimate driver) {
     }
 
     static List<DynamicFilter> toRight(Plan.Join join, List<DynamicFilter> dynamicFilters) {
-        int width = join.left().types().size();
+        int width = leftWidth(join, dynamicFilters);
         return switch (join.kind()) {
             case INNER, SEMI ->
                 moved(dynamicFilters, column -> column < width ? rightPartner(join, column) : column - width);
             case LEFT, ANTI, FULL -> List.of();
         };
+    }
+
+    /** Only a filter needs it, and to count it at every join of a long nest would take seconds. */
+    private static int leftWidth(Plan.Join join, List<DynamicFilter> dynamicFilters) {
+        return dynamicFilters.isEmpty() ? 0 : join.left().types().size();
     }
 
     private static int leftPartner(Plan.Join join, int right) {

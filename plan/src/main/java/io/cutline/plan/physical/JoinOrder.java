@@ -44,18 +44,19 @@ final class JoinOrder {
         return order.equals(nest.inputs) ? Optional.empty() : Optional.of(nest.joined(order, join.types()));
     }
 
-    private void gather(Plan plan, int start) {
+    /** Gives the column after the plan's last. To ask each join of a long nest for its types would take seconds. */
+    private int gather(Plan plan, int start) {
         if (plan instanceof Plan.Join join && join.kind() == Kind.INNER) {
-            int middle = start + join.left().types().size();
-            gather(join.left(), start);
-            gather(join.right(), middle);
+            int middle = gather(join.left(), start);
+            int end = gather(join.right(), middle);
             join.keys()
                     .forEach(key -> equalities.add(
                             new Plan.Join.Key(start + key.left(), middle + key.right(), key.nullsMatch())));
             residuals.add(Exprs.remap(join.residual(), column -> start + column));
-        } else {
-            inputs.add(new Input(plan, start));
+            return end;
         }
+        inputs.add(new Input(plan, start));
+        return start + plan.types().size();
     }
 
     private boolean hasCycle() {

@@ -71,7 +71,10 @@ final class QueryBinder {
         for (Query.With with : definitions) {
             Output output = query(with.query(), scope);
             Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
-            workspace.pin(named.rows());
+            // A single use has none to agree with, and so its guards may enter it.
+            if (with.mentions() > 1) {
+                workspace.pin(named.rows());
+            }
             if (queries.put(with.name().table(), named) != null) {
                 throw new SqlException(
                         ErrorCode.DUPLICATE_ALIAS,

@@ -4,7 +4,8 @@ import java.util.List;
 
 /** A query as it was written. A clause that was left out is empty, or null if it is a single term. */
 public record Query(List<With> with, Body body, List<Order> orderBy, Term offset, Term limit) {
-    public record With(Alias name, Query query) {}
+    /** @param mentions how often a table of that name is read in the query that defines it, which is at least how often it is used */
+    public record With(Alias name, Query query, int mentions) {}
 
     public record Order(Term term, boolean descending, boolean nullsFirst) {}
 

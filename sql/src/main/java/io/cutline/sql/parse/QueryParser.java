@@ -1,5 +1,7 @@
 package io.cutline.sql.parse;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.cutline.core.ErrorCode;
 import io.cutline.sql.parse.Query.Alias;
 import io.cutline.sql.parse.Query.Body;
@@ -23,6 +25,7 @@ final class QueryParser {
     private final Tokens tokens;
     private final TermParser terms;
     private final Map<Spelling, Query> subqueries = new HashMap<>();
+    private final List<String> tablesNamed = new ArrayList<>();
 
     QueryParser(Tokens tokens) {
         this.tokens = tokens;
@@ -31,6 +34,7 @@ final class QueryParser {
 
     Query query() {
         int level = tokens.descend();
+        int namedBefore = tablesNamed.size();
         List<Query.With> with = List.of();
         if (tokens.accept("with")) {
             tokens.refuse("WITH RECURSIVE", "recursive");
@@ -48,13 +52,13 @@ final class QueryParser {
         // sorts first.
         if (body instanceof Query.Nested(Query inner)) {
             return new Query(
-                    either("WITH", with, inner.with(), List.of(), at),
+                    counted(either("WITH", with, inner.with(), List.of(), at), namedBefore),
                     inner.body(),
                     either("ORDER BY", orderBy, inner.orderBy(), List.of(), at),
                     either("OFFSET", offset, inner.offset(), null, at),
                     either("LIMIT", limit, inner.limit(), null, at));
         }
-        return new Query(with, body, orderBy, offset, limit);
+        return new Query(counted(with, namedBefore), body, orderBy, offset, limit);
     }
 
     private static <T> T either(String clause, T outer, T inner, T absent, int at) {
@@ -79,7 +83,18 @@ final class QueryParser {
         if (!tokens.accept("not", "materialized")) {
             tokens.accept("materialized");
         }
-        return new Query.With(name, tokens.inParentheses(this::query));
+        return new Query.With(name, tokens.inParentheses(this::query), 0);
+    }
+
+    private List<Query.With> counted(List<Query.With> definitions, int namedBefore) {
+        if (definitions.isEmpty()) {
+            return definitions;
+        }
+        Multiset<String> named = HashMultiset.create(tablesNamed.subList(namedBefore, tablesNamed.size()));
+        return definitions.stream()
+                .map(with -> new Query.With(
+                        with.name(), with.query(), named.count(with.name().table())))
+                .toList();
     }
 
     private Query.Order order() {
@@ -274,6 +289,7 @@ final class QueryParser {
             throw tokens.unexpected("double quotes around an index's name that has a dash in it");
         }
         tokens.accept("*");
+        tablesNamed.add(name.getLast());
         return new Query.Table(name, at);
     }
 
