@@ -235,11 +235,19 @@ final class Stories {
         int stale = copies.get(0);
         int wiped = copies.get(1);
         int down = copies.get(2);
-        Path old = outdatedCopy(stale);
-        cluster.kill(stale);
-        awaitWritesEverywhere();
-        cluster.kill(wiped);
-        cluster.kill(down);
+        Path old;
+        // An index that is younger than the old disk would lose two replicas outright, and rightly wait for an
+        // operator.
+        notebook.creations().writeLock().lock();
+        try {
+            old = outdatedCopy(stale);
+            cluster.kill(stale);
+            awaitWritesEverywhere();
+            cluster.kill(wiped);
+            cluster.kill(down);
+        } finally {
+            notebook.creations().writeLock().unlock();
+        }
         long from = notebook.now();
         restore(stale, old);
         cluster.wipeDisk(wiped);

@@ -68,8 +68,13 @@ final class IndexLife {
 
     /** Gives whether the name is free again, with no request still on its way to it. */
     boolean live() {
-        if (!createDuringTransaction()) {
-            return false;
+        notebook.creations().readLock().lock();
+        try {
+            if (!createDuringTransaction()) {
+                return false;
+            }
+        } finally {
+            notebook.creations().readLock().unlock();
         }
         while (fields < FIELDS && !notebook.isOver()) {
             String mapping = "{\"properties\": {\"f%d\": {\"type\": \"long\"}}}".formatted(fields);

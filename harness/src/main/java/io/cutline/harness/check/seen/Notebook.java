@@ -7,12 +7,15 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Collects the events of a run. Thread-safe; each client's events stay in its order. */
 public final class Notebook {
     private volatile Schedule clock = Schedule.endless();
     private final Queue<Event> events = new ConcurrentLinkedQueue<>();
     private final Map<Shard, Long> newestSaved = new ConcurrentHashMap<>();
+    private final ReadWriteLock creations = new ReentrantReadWriteLock(true);
 
     /** Sets the clock to 0. Call it once, before any client starts. */
     public void begin() {
@@ -47,6 +50,11 @@ public final class Notebook {
     /** Whether every shard that is written to has acknowledged a write that was sent after this time. */
     public boolean allSavedSince(long time) {
         return newestSaved.values().stream().allMatch(sent -> sent > time);
+    }
+
+    /** Clients share this while they create an index. A story takes it for itself to have none created meanwhile. */
+    public ReadWriteLock creations() {
+        return creations;
     }
 
     public List<Event> events() {
