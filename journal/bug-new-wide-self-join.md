@@ -1,8 +1,15 @@
-# A join of many tables on many computed keys ends its node
+# A join on many keys ended its node
 
-**How it showed.** `wide_self_join_ends_node.py`. A join of 60 copies of an index of 100,000 rows, on 3,600 computed equalities, ends a node with `OutOfMemoryError`, at 512 MB and
-at 2 GB. It did so before the other fixes too.
+**How it showed.** `wide_self_join_ends_node.py`. A join of 60 copies of an index of 100,000 rows, on 3,600 computed equalities, ended a node with `OutOfMemoryError`, at 512 MB and
+at 2 GB.
 
-**The cause** is not known. At 2 GB the heap held 1.1 GB of `long[]`, so columns of keys are probably held without a charge.
+**The cause.** A join's table was charged for its rows, and 48 bytes each for its index. But the index keeps a copy of every key column, with room for up to twice as many rows. So
+a table with a hundred keys held nearly three times its charge, and was not spilled.
 
-**It is not fixed.** The script is expected to fail.
+**The fix.** Each key after the first adds 18 bytes a row to the charge.
+
+**The test.** `JoinTableTest` fails without the fix. The script's join now spills, and gives the right answer.
+
+**The cost.** A join on several keys spills a little sooner. No format or protocol changed.
+
+**What is left.** While a table's batches are put together, both they and the result are held, and only one is charged. Nobody else has attacked this fix.

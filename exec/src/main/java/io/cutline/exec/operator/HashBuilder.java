@@ -27,7 +27,7 @@ public final class HashBuilder implements Sink, AutoCloseable {
     @Override
     public boolean accept(Batch rows) {
         Memory memory = context.memory();
-        if (spilled == null && !memory.trySet(memory.used() + JoinTable.sizeInBytes(rows))) {
+        if (spilled == null && !memory.trySet(memory.used() + JoinTable.sizeInBytes(rows, keys.size()))) {
             memory.set(0);
             spilled = new Partitions(keys.stream().map(BuildKey::column).toList(), 0, context);
             while (!held.isEmpty()) {

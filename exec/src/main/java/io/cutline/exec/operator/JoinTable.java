@@ -43,13 +43,19 @@ public final class JoinTable implements BuildSide {
 
     private static final int WIDE_BYTES = 4096;
 
+    /** For the chains, and an index of one key. */
+    private static final long BYTES_PER_ROW = 48;
+
+    /** The index copies each key, and may have room for twice as many rows as there are. */
+    private static final long BYTES_PER_FURTHER_KEY = 18;
+
     private final Chains chains;
     private final long bytes;
     private KeyIndex index;
     private Function<Batch, int[]> finder;
 
     private JoinTable(Chains chains) {
-        this(chains, sizeInBytes(chains.rows()), null);
+        this(chains, sizeInBytes(chains.rows(), chains.keys().size()), null);
     }
 
     private JoinTable(Chains chains, long bytes, KeyIndex index) {
@@ -62,7 +68,7 @@ public final class JoinTable implements BuildSide {
     public static JoinTable of(Batch rows, List<BuildKey> keys, Context context) {
         List<Integer> keyColumns = keys.stream().map(BuildKey::column).toList();
         Batch keyRows = Batches.columns(rows, keyColumns);
-        long bytes = sizeInBytes(rows);
+        long bytes = sizeInBytes(rows, keys.size());
         context.memory().set(bytes);
         KeyIndex index = new KeyIndex(Batches.types(keyRows), rows.rows());
         int[] first = new int[rows.rows()];
@@ -159,8 +165,8 @@ public final class JoinTable implements BuildSide {
         return bytes;
     }
 
-    static long sizeInBytes(Batch rows) {
-        return rows.sizeInBytes() + 48L * rows.rows();
+    static long sizeInBytes(Batch rows, int keys) {
+        return rows.sizeInBytes() + (BYTES_PER_ROW + BYTES_PER_FURTHER_KEY * Math.max(0, keys - 1)) * rows.rows();
     }
 
     /** For each of these keys, the first row that has it, or -1. */

@@ -86,7 +86,7 @@ final class SpilledJoinOperator extends Operator {
             for (; !isLastPiece(); nextBlock++) {
                 context.checkpoint().run();
                 Batch rows = tableRows.read(nextBlock);
-                bytes += JoinTable.sizeInBytes(rows);
+                bytes += JoinTable.sizeInBytes(rows, table.keys().size());
                 if (!context.isTrifling(bytes) && !own.memory().trySet(bytes) && !piece.isEmpty()) {
                     break;
                 }
