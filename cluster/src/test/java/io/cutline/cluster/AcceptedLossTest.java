@@ -11,6 +11,7 @@ import io.cutline.cluster.meta.Era;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
@@ -138,6 +139,30 @@ class AcceptedLossTest {
             cluster.admin()
                     .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
                     .join();
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void anEpochThatTheMetadataForgotIsNotUsedAgain() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.awaitGreen();
+            // Without n1 a change needs n2, which then has the index whatever it misses later.
+            cluster.stop(1);
+            cluster.admin().drain(name(0), false).join();
+            cluster.start(1).awaitGreen();
+            cluster.stop(2);
+            cluster.awaitHealth(Health.Status.YELLOW);
+            cluster.admin().acceptDataLoss("a").join();
+            int forgotten = cluster.state().requireIndex("a").epoch();
+            cluster.crash(0, 1);
+            acceptMetadataLoss(cluster.start(2), 2, 2);
+            assertThat(cluster.state().requireIndex("a").epoch()).isLessThan(forgotten);
+
+            cluster.admin().acceptDataLoss("a").join();
+            assertThat(cluster.state().requireIndex("a").epoch()).isGreaterThan(forgotten);
         }
     }
 

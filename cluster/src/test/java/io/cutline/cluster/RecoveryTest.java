@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.access.Rights;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,7 +19,9 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -218,6 +222,135 @@ class RecoveryTest {
             cluster.start(host).awaitGreen();
             cluster.assertNothingLost("a");
         }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aDamagedReplicaDoesNotGiveWayToAnOldOneAndALaggingOne() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            GroupInfo group = cluster.groups("a").getFirst();
+            cluster.write("a", 100);
+            cluster.assertNothingLost("a");
+            cluster.crash(1);
+            Path old = cluster.copyDisk(1);
+            cluster.start(1).awaitGreen();
+            cluster.crash(2);
+            cluster.write("a", 100);
+            eventually().until(() -> documentsOn(cluster, "n0") == 200);
+            cluster.crash(0, 1);
+
+            cluster.restoreDisk(1, old);
+            flipAByte(cluster.folder(0, group).resolve("log/voters"));
+            cluster.start(0, 1, 2);
+            awaitRed(cluster, "CorruptReplicaException");
+            eventually().until(() -> documentsOn(cluster, "n1") >= 0 && documentsOn(cluster, "n2") >= 0);
+            throughout().until(() -> cluster.admin().health().join().status() == Health.Status.RED);
+
+            cluster.admin().acceptDataLoss("a").join();
+            cluster.awaitGreen();
+            assertIsKeptAsForgotten(cluster, 0, group);
+        }
+    }
+
+    /** Negative unless the node has a replica open. */
+    private static long documentsOn(TestCluster cluster, String node) {
+        return cluster.admin().health().join().replicas().stream()
+                .filter(replica -> replica.node().equals(Optional.of(node)))
+                .flatMapToLong(replica -> replica.docs().stream())
+                .findAny()
+                .orElse(-1);
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aLogThatVanishesIsDamageAndWhatIsLeftOutlastsTheAcceptedLoss() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            cluster.write("a", 10);
+            GroupInfo group = cluster.groups("a").getFirst();
+            cluster.crash(0);
+            IOUtils.rm(cluster.folder(0, group).resolve("log"));
+            awaitRed(cluster.start(0), "is missing");
+
+            cluster.admin().acceptDataLoss("a").join();
+            assertIsKeptAsForgotten(cluster, 0, group);
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void metadataThatGoesBackWithNoRescueDeletesNoOnlyCopy() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.admin().drain("n3", true).join();
+            for (int index = 0; index < 4; index++) {
+                cluster.createIndex("old" + index, 1, 0);
+            }
+            cluster.crash(0, 1, 2);
+            List<Path> old = List.of(cluster.copyDisk(0), cluster.copyDisk(1), cluster.copyDisk(2));
+            cluster.start(0, 1, 2).awaitGreen();
+            cluster.admin().drain("n3", false).join();
+            IndexInfo moved = eventually()
+                    .until(
+                            () -> cluster.state().indices().values().stream()
+                                    .filter(index ->
+                                            index.groups().getFirst().members().equals(List.of("n3")))
+                                    .findAny(),
+                            Optional::isPresent)
+                    .orElseThrow();
+            for (int entry = 0; entry < 20; entry++) {
+                cluster.write(moved.name(), 1);
+            }
+            cluster.createIndex("made", 1, 3);
+            cluster.write("made", 10);
+            GroupInfo made = cluster.groups("made").getFirst();
+            cluster.awaitGreen();
+            eventually().until(() -> Files.exists(cluster.folder(3, made).resolve("listed")));
+            long version = cluster.state().version();
+            cluster.crash(0, 1, 2, 3);
+
+            for (int node = 0; node < 3; node++) {
+                cluster.restoreDisk(node, old.get(node));
+            }
+            cluster.start(0, 1, 2).awaitGreen();
+            while (cluster.state().version() <= version) {
+                cluster.admin()
+                        .putUser(
+                                "u" + cluster.state().version(),
+                                Optional.of(""),
+                                Optional.of(Rights.NONE),
+                                Optional.empty())
+                        .join();
+            }
+            assertIsKeptAsForgotten(cluster.start(3), 3, made);
+            assertIsKeptAsForgotten(cluster, 3, moved.groups().getFirst());
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aNodeThatMissedADeletionKeepsNothingOfTheIndex() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            GroupInfo group = cluster.groups("a").getFirst();
+            eventually().until(() -> Files.exists(cluster.folder(2, group).resolve("listed")));
+            cluster.stop(2);
+            cluster.admin().deleteIndex("a").join();
+            cluster.start(2);
+            eventually().until(() -> Files.notExists(cluster.folder(2, group)));
+            assertThat(cluster.disk(2).resolve("forgotten")).doesNotExist();
+        }
+    }
+
+    private static void assertIsKeptAsForgotten(TestCluster cluster, int node, GroupInfo group) {
+        eventually()
+                .ignoreExceptions()
+                .untilAsserted(() -> assertThat(cluster.disk(node).resolve("forgotten"))
+                        .isDirectoryRecursivelyContaining("glob:**/" + group.id() + "-*/whole"));
     }
 
     private static void awaitRed(TestCluster cluster, String problem) {

@@ -12,9 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /**
- * This node's shards, as queries may read them. A group's only replica has no peer to find out that its disk is an old one, and
- * would serve an earlier cut with new writes under the lost ones' numbers. So it serves none until a cut from after this process
- * began covers its index, which the assembler allows only if nothing of the earlier cuts is missing. Thread-safe.
+ * This node's shards, as queries may read them. An old disk looks sound to a group's only replica, and so do two to a group of three.
+ * They would serve an earlier cut with new writes under the lost ones' numbers. So a node serves none until a cut from after this process
+ * began covers the index, which the assembler allows only if nothing of the earlier cuts is missing. Thread-safe.
  */
 final class CheckedShards implements LocalShards {
     private final LocalShards shards;
@@ -39,10 +39,6 @@ final class CheckedShards implements LocalShards {
 
     @Override
     public Optional<Shard> shard(UUID index, int epoch, int shard) {
-        boolean unchecked = coveredEpochs.getOrDefault(index, -1) < epoch
-                && catalog.state().indices().values().stream()
-                        .anyMatch(known -> known.uuid().equals(index)
-                                && known.groupOf(shard).members().size() == 1);
-        return unchecked ? Optional.empty() : shards.shard(index, epoch, shard);
+        return coveredEpochs.getOrDefault(index, -1) < epoch ? Optional.empty() : shards.shard(index, epoch, shard);
     }
 }

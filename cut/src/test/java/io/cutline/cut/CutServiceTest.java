@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short stories of what a query is given, in simulated time. Index a is led by n2 and n3, index b by n4, and cuts by n0. */
 class CutServiceTest {
@@ -214,11 +215,12 @@ class CutServiceTest {
         assertOnlyBIsRefused();
     }
 
-    @Test
-    void aLoneReplicaThatHasStartedServesNoCutUntilItIsKnownToHaveLostNothing() {
+    @ParameterizedTest
+    @ValueSource(strings = {"n4", "n4 n3 n2"})
+    void aReplicaThatHasStartedServesNoCutUntilItIsKnownToHaveLostNothing(String members) {
         IndexInfo b = world.state.requireIndex("b");
-        world.state =
-                world.state.withIndex(b.withGroups(List.of(b.groups().getFirst().settledOn(List.of("n4")))));
+        world.state = world.state.withIndex(
+                b.withGroups(List.of(b.groups().getFirst().settledOn(List.of(members.split(" "))))));
         Shard shard = (Shard)
                 Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, _) -> null);
         world.shards.put("n4", (_, _, _) -> Optional.of(shard));

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftReplica;
@@ -98,7 +99,8 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         Timeline timeline = new Timeline(holds);
         GroupMachine machine = new GroupMachine(folder, group, opener, timeline, memory);
         try {
-            RaftReplica raft = raftHost.open(group.id(), folder.resolve("log"), group.members(), machine, failed);
+            RaftReplica raft =
+                    raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
             GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
             GroupReplica replica = new GroupReplica(
                     machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));

@@ -1,5 +1,6 @@
 package io.cutline.cluster.disk;
 
+import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,11 @@ public final class ReplicaFolder {
 
     public Path path() {
         return path;
+    }
+
+    /** Where a replica in this folder keeps its log. */
+    public static Path logIn(Path folder, GroupInfo group) {
+        return folder.resolve(group.shardCount() == 0 ? "raft" : "log");
     }
 
     public boolean exists() {

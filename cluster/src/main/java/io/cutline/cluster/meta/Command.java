@@ -36,7 +36,8 @@ public sealed interface Command {
                     state.indices(),
                     group,
                     state.users(),
-                    state.deletions());
+                    state.deletions(),
+                    state.deleted());
         }
     }
 
@@ -135,7 +136,9 @@ public sealed interface Command {
                 throw ErrorCode.VERSION_CONFLICT.error(
                         "the groups of index [", index, "] changed meanwhile: look again");
             }
-            return state.withIndex(old.inNextEpoch()).withChanges(changes);
+            // A loss of metadata may have forgotten epochs, which nodes still have cuts and views of.
+            int epoch = Math.max(old.epoch() + 1, Era.of(state.version()).number());
+            return state.withIndex(old.inEpoch(epoch)).withChanges(changes);
         }
     }
 

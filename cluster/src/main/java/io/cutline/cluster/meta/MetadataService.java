@@ -1,5 +1,6 @@
 package io.cutline.cluster.meta;
 
+import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
@@ -59,7 +60,9 @@ public final class MetadataService implements MetadataBlob {
     public Replica open(Path folder, GroupInfo group, Consumer<Throwable> onFailure) throws IOException {
         MetadataMachine machine = new MetadataMachine(folder, () -> scheduler.execute(this::tick));
         MetadataReplica opened = new MetadataReplica(
-                group, machine, host.open(group.id(), folder.resolve("raft"), group.members(), machine, onFailure));
+                group,
+                machine,
+                host.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, onFailure));
         replica = Optional.of(opened);
         return opened;
     }

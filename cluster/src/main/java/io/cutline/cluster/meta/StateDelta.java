@@ -7,11 +7,13 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.cluster.state.User;
+import io.cutline.core.wire.Added;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
  * @param indices those that are new, or differ in more than their groups
  * @param users all of them, if any has changed
  * @param deletions likewise
+ * @param deleted likewise
  */
 record StateDelta(
         long version,
@@ -30,7 +33,8 @@ record StateDelta(
         List<GroupChange> groups,
         GroupInfo metadata,
         Optional<Map<String, User>> users,
-        Optional<Map<String, Deletion>> deletions) {
+        Optional<Map<String, Deletion>> deletions,
+        @Added(tag = 0, skippable = true) Optional<List<UUID>> deleted) {
 
     static StateDelta between(ClusterState from, ClusterState to) {
         List<IndexInfo> indices = new ArrayList<>();
@@ -50,7 +54,8 @@ record StateDelta(
                 groups,
                 to.metadata(),
                 Optional.of(to.users()).filter(users -> !users.equals(from.users())),
-                Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())));
+                Optional.of(to.deletions()).filter(deletions -> !deletions.equals(from.deletions())),
+                Optional.of(to.deleted()).filter(deleted -> !deleted.equals(from.deleted())));
     }
 
     private static List<GroupChange> changes(IndexInfo from, IndexInfo to) {
@@ -85,6 +90,7 @@ record StateDelta(
                 newIndices,
                 metadata,
                 users.orElse(from.users()),
-                deletions.orElse(from.deletions()));
+                deletions.orElse(from.deletions()),
+                deleted.orElse(from.deleted()));
     }
 }

@@ -11,8 +11,8 @@ import java.nio.file.Path;
  *
  * <p>It may err low, and never high. So it is written in place, and never synced: a power cut leaves an older mark, or none.
  */
-final class CommitMark {
-    private static final long NONE = -1;
+public final class CommitMark {
+    public static final long NONE = -1;
 
     /** The index, and then its complement as a check. */
     private static final int BYTES = 2 * Long.BYTES;
@@ -20,8 +20,19 @@ final class CommitMark {
     private final Path file;
     private volatile long index = NONE;
 
-    CommitMark(Path file) {
-        this.file = file;
+    CommitMark(Path log) {
+        this.file = log.resolve("committed");
+    }
+
+    /** The mark in a log's folder, whatever state the log is in. */
+    public static long of(Path log) {
+        CommitMark mark = new CommitMark(log);
+        try {
+            mark.load();
+            return mark.index();
+        } catch (IOException unreadable) {
+            return NONE;
+        }
     }
 
     void load() throws IOException {

@@ -46,7 +46,7 @@ final class LogFolder {
         configurationFile = current.resolve("raft-meta.conf");
         votersFile = root.resolve("voters");
         promiseFile = root.resolve("promise");
-        commitMark = new CommitMark(root.resolve("committed"));
+        commitMark = new CommitMark(root);
     }
 
     Path root() {
@@ -166,10 +166,21 @@ final class LogFolder {
         if (Math.max(end, durable.index()) < commitMark.index()) {
             throw corrupt("it can be read up to entry " + end + ", but was committed up to " + commitMark.index());
         }
+        // The mark may be old or missing. To cut a voter's log makes an old disk of it, which peers make up for, if it
+        // has any.
+        if (tail.filter(LogSegment.Contents::rotten).isPresent() && isLoneVoter()) {
+            throw corrupt(segments.getLast().file() + " is damaged, and not torn, after entry " + end);
+        }
         if (tail.isPresent()) {
             trimTail(segments.getLast(), tail.get());
         }
         return entries;
+    }
+
+    private boolean isLoneVoter() throws IOException {
+        return configuration()
+                .filter(entry -> entry.getConfigurationEntry().getPeersCount() == 1)
+                .isPresent();
     }
 
     /**

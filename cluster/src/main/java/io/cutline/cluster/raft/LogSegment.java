@@ -27,12 +27,16 @@ record LogSegment(Path file, long start, OptionalLong end) {
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
     private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
 
+    /** The least that a disk writes all at once. */
+    private static final int SECTOR_BYTES = 512;
+
     /**
      * The entries before the first flaw.
      *
      * @param damaged whether anything but padding follows them
+     * @param rotten whether that is nothing that a crash leaves
      */
-    record Contents(List<Machine.Position> entries, int bytes, boolean damaged) {}
+    record Contents(List<Machine.Position> entries, int bytes, boolean damaged, boolean rotten) {}
 
     static Optional<LogSegment> of(Path file) {
         Matcher name = NAME.matcher(file.getFileName().toString());
@@ -60,8 +64,35 @@ record LogSegment(Path file, long start, OptionalLong end) {
                 offset += size;
             }
         }
-        return new Contents(
-                entries, offset, IntStream.range(offset, bytes.length).anyMatch(i -> bytes[i] != 0));
+        boolean damaged = !isBlank(bytes, offset, bytes.length);
+        return new Contents(entries, offset, damaged, damaged && !mayBeTorn(bytes, offset));
+    }
+
+    private static boolean isBlank(byte[] bytes, int from, int to) {
+        return IntStream.range(from, to).allMatch(i -> bytes[i] == 0);
+    }
+
+    /**
+     * The file is written in order, over zeros. So what a crash has torn runs past the file's end, or into a sector that is still
+     * zeros from there on.
+     */
+    private static boolean mayBeTorn(byte[] bytes, int flaw) throws IOException {
+        long end = flaw == 0 ? HEADER.length : claimedEnd(bytes, flaw);
+        if (end > bytes.length) {
+            return true;
+        }
+        return IntStream.rangeClosed(flaw / SECTOR_BYTES, (int) (end - 1) / SECTOR_BYTES)
+                .map(sector -> Math.min(bytes.length, (sector + 1) * SECTOR_BYTES))
+                .anyMatch(sectorEnd -> isBlank(bytes, (int) Math.min(end, sectorEnd) - 1, sectorEnd));
+    }
+
+    private static long claimedEnd(byte[] bytes, int offset) throws IOException {
+        try {
+            CodedInputStream in = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+            return offset + Integer.toUnsignedLong(in.readRawVarint32()) + in.getTotalBytesRead() + Integer.BYTES;
+        } catch (InvalidProtocolBufferException cutShort) {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Adds the entry at this offset and gives its size, or gives 0 if there is no sound entry. */

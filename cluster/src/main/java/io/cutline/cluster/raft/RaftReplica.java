@@ -38,6 +38,9 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     /** That of {@link #status}, and cheap enough to ask for each shard of a scan. */
     Role role();
 
+    /** How far the log is on disk, committed or not. */
+    long syncedIndex();
+
     /** The recorded members, and where they are moving. A replica that has just started holds no recovery election until it is told. */
     void expectMembers(List<String> members, List<String> target);
 

@@ -145,6 +145,11 @@ final class RatisReplica implements RaftReplica, LogView {
         return role(ratis, ratis.term());
     }
 
+    @Override
+    public long syncedIndex() {
+        return Math.max(run.syncedIndex(), run.appliedIndex());
+    }
+
     private Role role(RatisRun ratis, long term) {
         if (stopped.get()) {
             return Role.FAILED;

@@ -3,6 +3,8 @@ package io.cutline.cluster.recovery;
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.wire.Added;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -13,11 +15,15 @@ import java.util.UUID;
  * away. But if that metadata has lost entries, it may only have forgotten the index or the move, and then no other copy is known.
  */
 final class Listing {
-    /** @param rescue the number of the metadata's own last rescue */
-    record Stamp(long version, int rescue) {
-        static Stamp of(ClusterState state) {
-            return new Stamp(state.version(), state.metadata().rescue().number());
-        }
+    /**
+     * @param rescue the number of the metadata's own last rescue
+     * @param index the replica's, unless it is of the metadata
+     */
+    record Stamp(
+            long version,
+            int rescue,
+            @Added(tag = 0, skippable = true) Optional<UUID> index) {
+        static final Stamp NONE = new Stamp(0, 0, Optional.empty());
     }
 
     private final UUID group;
@@ -40,20 +46,41 @@ final class Listing {
         }
     }
 
-    /** Called often, while the folder exists. It writes once, and again after each rescue of the metadata. */
+    /** Called often, while the folder exists. It writes once the group has started, and again after each rescue of the metadata. */
     void note(ClusterState state) throws IOException {
-        Stamp now = Stamp.of(state);
-        if (stamp.filter(known -> known.rescue() >= now.rescue()).isEmpty()
-                && state.groups().anyMatch(listed -> listed.id().equals(group) && listed.isOn(self))) {
+        if (stamp.filter(known -> known.rescue() >= rescues(state)).isEmpty()
+                && state.groups()
+                        .anyMatch(listed -> listed.id().equals(group) && listed.started() && listed.isOn(self))) {
+            Stamp now = new Stamp(state.version(), rescues(state), indexIn(state));
             CheckedFile.write(file, Stamp.class, now);
             stamp = Optional.of(now);
         }
     }
 
-    /** Whether this state, which lacks the replica, is not known to descend from one that had it. */
+    private static int rescues(ClusterState state) {
+        return state.metadata().rescue().number();
+    }
+
+    private Optional<UUID> indexIn(ClusterState state) {
+        return state.indices().values().stream()
+                .filter(index ->
+                        index.groups().stream().anyMatch(listed -> listed.id().equals(group)))
+                .map(IndexInfo::uuid)
+                .findAny();
+    }
+
+    boolean isDeletedIn(ClusterState state) {
+        return stamp.flatMap(Stamp::index).filter(state.deleted()::contains).isPresent();
+    }
+
+    /**
+     * Whether this state, which lacks the replica, is not known to descend from one that had it. Voters with old disks take the metadata
+     * back with no rescue, and its versions are then used again. So a group that it does not know at all may be forgotten too.
+     */
     boolean mayBeForgottenBy(ClusterState state) {
-        Stamp known = stamp.orElse(new Stamp(0, 0));
-        Stamp now = Stamp.of(state);
-        return now.version() < known.version() || now.rescue() != known.rescue();
+        Stamp known = stamp.orElse(Stamp.NONE);
+        return state.version() < known.version()
+                || rescues(state) != known.rescue()
+                || (known.index().isPresent() && indexIn(state).isEmpty());
     }
 }

@@ -2,13 +2,16 @@ package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.disk.ReplicaFolder;
 import io.cutline.cluster.disk.ReplicaFolder.Mark;
+import io.cutline.cluster.raft.CommitMark;
 import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.LostEntriesException;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -74,17 +77,37 @@ final class ManagedReplica {
     }
 
     private void discard() throws IOException {
-        if (folder.has(Mark.WHOLE)
-                && listing().mayBeForgottenBy(context.metadata().state())) {
-            LOG.warn(
-                    "The metadata has lost entries, and does not list this node's replica of group {}. That may be the only"
-                            + " copy of its writes, so it is kept in {} until you delete it",
-                    id,
-                    folder.keepAsForgotten());
+        if (folder.has(Mark.WHOLE) && mayBeTheOnlyCopy(context.metadata().state())) {
+            keepAsForgotten();
         } else {
             LOG.info("Deleting the replica of group {}", id);
         }
         folder.delete();
+    }
+
+    /** @param state one that does not list this replica */
+    private boolean mayBeTheOnlyCopy(ClusterState state) {
+        Listing listing = listing();
+        return !listing.isDeletedIn(state)
+                && (damaged
+                        || listing.mayBeForgottenBy(state)
+                        || state.groups().anyMatch(group -> group.id().equals(id) && isAheadOfPeers(group)));
+    }
+
+    /** As after an accepted loss, or when the metadata has forgotten a move. Peers that do not answer count as behind. */
+    private boolean isAheadOfPeers(GroupInfo group) {
+        long committed = CommitMark.of(log(group));
+        return !new PeerReports(
+                        group, context.peers().askPeers(group.voterHosts(), id).join())
+                .reach(committed);
+    }
+
+    private void keepAsForgotten() throws IOException {
+        LOG.warn(
+                "The cluster goes on without this node's replica of group {}. That may be the only copy of some writes, so it"
+                        + " is kept in {} until you delete it",
+                id,
+                folder.keepAsForgotten());
     }
 
     private Listing listing() {
@@ -159,6 +182,8 @@ final class ManagedReplica {
         }
         if (folder.exists() && isOutgrown(group)) {
             keepOutgrown();
+        } else if (folder.has(Mark.WHOLE) && outdated && (damaged || isAheadOfPeers(group))) {
+            keepAsForgotten();
         } else if (folder.exists() && (damaged || outdated)) {
             LOG.warn(
                     "Setting aside the {} replica of group {}, to rebuild it from a peer",
@@ -204,21 +229,22 @@ final class ManagedReplica {
                 && !folder.has(Mark.begunAfter(rescue.number()));
     }
 
-    /**
-     * Whether the group can do without whatever this replica held. A leader has every write, and so have any two of three voters
-     * between them. One of three may have lagged, and an empty replica that joined it would make that the group's history.
-     *
-     * <p>Learners are not asked: they count in no quorum, so nothing says how far behind they are.
-     */
     private boolean peersHaveEveryWrite(GroupInfo group) throws InterruptedException {
-        Collection<ReplicaReport> peers = orders.await(context.peers().askPeers(group.voterHosts(), id), group)
-                .values();
-        return peers.stream().anyMatch(ReplicaReport::leads)
-                || 2 * peers.stream().filter(ReplicaReport::intact).count()
-                        >= group.members().size();
+        // What a replica held before a rescue, an operator has given up.
+        long committed = damaged && !predatesRescue(group) ? CommitMark.of(log(group)) : CommitMark.NONE;
+        return new PeerReports(group, orders.await(context.peers().askPeers(group.voterHosts(), id), group))
+                .haveEveryWrite(committed);
+    }
+
+    private Path log(GroupInfo group) {
+        return ReplicaFolder.logIn(folder.path(), group);
     }
 
     private OpenReplica open(ReplicaAssignment assignment) throws IOException, InterruptedException {
+        // Before the first checkpoint nothing else would miss it, and a new log would pass for an old disk.
+        if (whole && assignment.group().started() && Files.notExists(log(assignment.group()))) {
+            throw new CorruptReplicaException(log(assignment.group()) + " is missing", null);
+        }
         context.opening().acquire();
         try {
             CompletableFuture<Throwable> failure = new CompletableFuture<>();

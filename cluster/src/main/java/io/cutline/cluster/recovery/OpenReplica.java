@@ -5,6 +5,7 @@ import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.GroupInfo;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -59,6 +60,7 @@ final class OpenReplica implements AutoCloseable {
 
     CompletableFuture<ReplicaReport.Running> report() {
         RaftReplica.Status status = raft().status();
+        Optional<Long> syncedIndex = Optional.of(raft().syncedIndex());
         long[] counts = replica.documentCounts();
         boolean shortOfSpace = replica.isShortOfSpace();
         CompletableFuture<Boolean> leads = status.role() == RaftReplica.Role.LEADER
@@ -66,8 +68,8 @@ final class OpenReplica implements AutoCloseable {
                         .exceptionally(_ -> false)
                         .completeOnTimeout(false, CONFIRM_MILLIS, TimeUnit.MILLISECONDS)
                 : CompletableFuture.completedFuture(false);
-        return leads.thenApply(
-                confirmed -> new ReplicaReport.Running(status, confirmed, recentCommitIndex, counts, shortOfSpace));
+        return leads.thenApply(confirmed ->
+                new ReplicaReport.Running(status, confirmed, recentCommitIndex, counts, shortOfSpace, syncedIndex));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cutline.cluster.recovery;
 
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.core.wire.Added;
 import java.util.Optional;
 
 /**
@@ -17,13 +18,15 @@ public record ReplicaReport(boolean intact, Optional<Running> running, boolean s
      *
      * @param leads a quorum confirmed it, after it was asked
      * @param recentCommitIndex the commit index of a second or two ago. Followers always trail the present one under load
+     * @param syncedIndex how far its log is on disk
      */
     public record Running(
             RaftReplica.Status status,
             boolean leads,
             long recentCommitIndex,
             long[] documentCounts,
-            boolean shortOfSpace) {}
+            boolean shortOfSpace,
+            @Added(tag = 0, skippable = true) Optional<Long> syncedIndex) {}
 
     public boolean leads() {
         return running.filter(Running::leads).isPresent();

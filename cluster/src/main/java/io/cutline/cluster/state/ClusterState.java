@@ -1,6 +1,7 @@
 package io.cutline.cluster.state;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.wire.Added;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *
  * @param metadata the group that replicates this state. It has no shards, and its id is the cluster's
  * @param deletions the indices that are being deleted. They are not among {@code indices}
+ * @param deleted the last indices whose deletion began, oldest first. They tell a node that was away what was not merely forgotten
  */
 public record ClusterState(
         long version,
@@ -24,19 +26,22 @@ public record ClusterState(
         Map<String, IndexInfo> indices,
         GroupInfo metadata,
         Map<String, User> users,
-        Map<String, Deletion> deletions) {
+        Map<String, Deletion> deletions,
+        @Added(tag = 0, skippable = true) List<UUID> deleted) {
     public static final ClusterState EMPTY = new ClusterState(0, Map.of(), Map.of());
+    private static final int DELETIONS_REMEMBERED = 500;
 
     public ClusterState {
         nodes = Collections.unmodifiableMap(new TreeMap<>(nodes));
         indices = Collections.unmodifiableMap(new TreeMap<>(indices));
         users = Collections.unmodifiableMap(new TreeMap<>(users));
         deletions = Collections.unmodifiableMap(new TreeMap<>(deletions));
+        deleted = List.copyOf(deleted);
     }
 
     /** A state without users or deletions. */
     public ClusterState(long version, Map<String, NodeInfo> nodes, Map<String, IndexInfo> indices, GroupInfo metadata) {
-        this(version, nodes, indices, metadata, Map.of(), Map.of());
+        this(version, nodes, indices, metadata, Map.of(), Map.of(), List.of());
     }
 
     /** A state that no group replicates. */
@@ -126,27 +131,31 @@ public record ClusterState(
     }
 
     public ClusterState withVersion(long newVersion) {
-        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions);
+        return new ClusterState(newVersion, nodes, indices, metadata, users, deletions, deleted);
     }
 
     public ClusterState withNodes(Map<String, NodeInfo> newNodes) {
-        return new ClusterState(version, newNodes, indices, metadata, users, deletions);
+        return new ClusterState(version, newNodes, indices, metadata, users, deletions, deleted);
     }
 
     public ClusterState withUsers(Map<String, User> newUsers) {
-        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions);
+        return new ClusterState(version, nodes, indices, metadata, newUsers, deletions, deleted);
     }
 
     public ClusterState withIndex(IndexInfo index) {
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.put(index.name(), index);
-        return new ClusterState(version, nodes, changed, metadata, users, deletions);
+        return new ClusterState(version, nodes, changed, metadata, users, deletions, deleted);
     }
 
     public ClusterState withDeletion(String name, Deletion deletion) {
         Map<String, Deletion> changed = new TreeMap<>(deletions);
         changed.put(name, deletion);
-        return new ClusterState(version, nodes, indices, metadata, users, changed);
+        List<UUID> all = Stream.concat(deleted.stream(), Stream.of(deletion.index()))
+                .distinct()
+                .toList();
+        List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
+        return new ClusterState(version, nodes, indices, metadata, users, changed, last);
     }
 
     /** Without the index of this name, or its deletion. */
@@ -160,7 +169,7 @@ public record ClusterState(
         changed.keySet().removeIf(names.negate());
         Map<String, Deletion> pending = new TreeMap<>(deletions);
         pending.keySet().removeIf(names.negate());
-        return new ClusterState(version, nodes, changed, metadata, users, pending);
+        return new ClusterState(version, nodes, changed, metadata, users, pending, deleted);
     }
 
     /** Makes the changes that are still current, and passes over the rest. */
@@ -171,6 +180,6 @@ public record ClusterState(
         Map<String, IndexInfo> changed = new TreeMap<>(indices);
         changed.replaceAll((_, index) ->
                 index.withGroups(index.groups().stream().map(replace).toList()));
-        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions);
+        return new ClusterState(version, nodes, changed, replace.apply(metadata), users, deletions, deleted);
     }
 }

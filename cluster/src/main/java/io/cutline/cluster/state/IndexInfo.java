@@ -44,7 +44,11 @@ public record IndexInfo(
     }
 
     public IndexInfo inNextEpoch() {
-        return new IndexInfo(name, uuid, epoch + 1, open, settings, mapping, groups);
+        return inEpoch(epoch + 1);
+    }
+
+    public IndexInfo inEpoch(int later) {
+        return new IndexInfo(name, uuid, later, open, settings, mapping, groups);
     }
 
     public List<GroupInfo> groupsOn(String node) {

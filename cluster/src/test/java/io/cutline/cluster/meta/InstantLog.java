@@ -55,6 +55,11 @@ final class InstantLog implements RaftHost, RaftReplica {
     public void expectLearners(List<String> nodes) {}
 
     @Override
+    public long syncedIndex() {
+        return status().commitIndex();
+    }
+
+    @Override
     public void expectMembers(List<String> members, List<String> target) {}
 
     @Override

@@ -67,6 +67,11 @@ final class ModelHost implements RaftHost, RaftReplica {
     public void expectLearners(List<String> nodes) {}
 
     @Override
+    public long syncedIndex() {
+        return status().commitIndex();
+    }
+
+    @Override
     public void expectMembers(List<String> members, List<String> target) {}
 
     @Override

@@ -170,6 +170,36 @@ class DamageTest {
         }
     }
 
+    /** A power cut sets the mark back, and a folder of an older build has none. */
+    @Test
+    void withoutItsMarkALoneVoterStillTellsRotFromATear() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(5, 1000);
+            group.stop("a");
+            Files.delete(group.log("a").root().resolve("committed"));
+            LogSegment tail = group.log("a").segments().getLast();
+            byte[] sound = Files.readAllBytes(tail.file());
+            group.backUp("a");
+            flip(tail.file(), 0);
+            assertCorrupt(group, "and not torn");
+
+            byte[] rotten = sound.clone();
+            Arrays.fill(rotten, 100, sound.length, (byte) 1);
+            Files.write(tail.file(), rotten);
+            assertCorrupt(group, "and not torn");
+
+            for (int from = 0; from < sound.length; from++) {
+                byte[] torn = sound.clone();
+                Arrays.fill(torn, from, Math.min(sound.length, (from / 512 + 1) * 512), (byte) 0);
+                for (byte[] left : List.of(torn, Arrays.copyOf(sound, from))) {
+                    Files.write(tail.file(), left);
+                    assertThat(tail.read().rotten()).as("torn at %d", from).isFalse();
+                }
+            }
+            group.start("a");
+        }
+    }
+
     /** A full disk leaves Ratis's file empty. */
     @Test
     void aLostTermAndVoteAreMadeAfresh() throws IOException {
