@@ -4,12 +4,16 @@ import static io.cutline.cluster.TestCluster.eventually;
 import static io.cutline.cluster.TestCluster.number;
 import static io.cutline.cluster.TestCluster.throughout;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Rights;
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.rpc.BootClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,6 +24,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -327,6 +332,53 @@ class RecoveryTest {
             }
             assertIsKeptAsForgotten(cluster.start(3), 3, made);
             assertIsKeptAsForgotten(cluster, 3, moved.groups().getFirst());
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aFieldThatOldDisksMadeTheMetadataForgetComesBackOnlyWithItsType() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 0);
+            Path metadata = cluster.folder(0, cluster.state().metadata());
+            cluster.crash(0);
+            Path old = cluster.copyDisk(0).resolve(cluster.disk(0).relativize(metadata));
+            cluster.start(0).awaitGreen();
+            cluster.admin()
+                    .putMapping("a", List.of(new Mapping.Field("price", FieldType.LONG)))
+                    .join();
+            cluster.crash(0);
+            IOUtils.rm(metadata);
+            Files.move(old, metadata);
+
+            cluster.start(0).awaitGreen();
+            assertThatThrownBy(
+                            cluster.admin().putMapping("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
+                                    ::join)
+                    .hasMessageContaining("[price] cannot be changed");
+        }
+    }
+
+    @Test
+    @Execution(CONCURRENT)
+    void aVoterThatGaveWayInARecoveryElectionServesNoCutUntilALaterOneHasVouchedForIt() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 1, 2);
+            cluster.awaitGreen();
+            UUID index = cluster.state().requireIndex("a").uuid();
+            long before = BootClock.nanoTime();
+            assertThat(cluster.node(0).data().shard(index, 0, 0, before)).isPresent();
+
+            cluster.crash(1, 2);
+            cluster.start(1, 2).awaitGreen();
+            eventually()
+                    .until(() -> cluster.node(0)
+                            .data()
+                            .shard(index, 0, 0, BootClock.nanoTime())
+                            .isPresent());
+            assertThat(cluster.node(0).data().shard(index, 0, 0, before)).isEmpty();
         }
     }
 

@@ -120,8 +120,12 @@ final class CutBoard implements Cuts {
     /** Not even an old cut of such an index can be read, as its numbers may by now name other writes. */
     private Optional<IndexInfo> withLostWrites(List<IndexInfo> indices) {
         return indices.stream()
-                .filter(index -> lostEpochs.getOrDefault(index.uuid(), -1) == index.epoch())
+                .filter(index -> hasLostWrites(index.uuid(), index.epoch()))
                 .findFirst();
+    }
+
+    boolean hasLostWrites(UUID index, int epoch) {
+        return lostEpochs.getOrDefault(index, -1) == epoch;
     }
 
     /** Serves the waiting queries that can be served, and fails those that have waited long enough. */

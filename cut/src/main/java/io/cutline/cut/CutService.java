@@ -74,7 +74,7 @@ public final class CutService implements Cuts {
         this.retention = new CutRetention(transport, scheduler, catalog, shards, board, tree);
         this.branches = new Branches(transport, scheduler, health, catalog, tree, this::relay);
         this.arrivals = new Arrivals(transport, scheduler, catalog, board, tree);
-        this.checkedShards = new CheckedShards(shards, catalog);
+        this.checkedShards = new CheckedShards(shards, catalog, board);
         this.clock = random.nextLong();
     }
 
@@ -91,12 +91,11 @@ public final class CutService implements Cuts {
         transport.serve(CutCalls.PUBLISH, (_, published) -> {
             if (published.before().clock() == clock) {
                 scheduler.execute(() -> {
-                    checkedShards.note(published.cut());
-                    branches.publish(
-                            published.below(),
-                            published.cut(),
-                            published.before().nanos());
-                    board.add(new DatedCut(published.cut(), published.before().nanos()));
+                    DatedCut dated =
+                            new DatedCut(published.cut(), published.before().nanos());
+                    checkedShards.note(dated);
+                    branches.publish(published.below(), dated.cut(), dated.beforeNanos());
+                    board.add(dated);
                 });
             }
             return DONE;

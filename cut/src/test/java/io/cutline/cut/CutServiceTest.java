@@ -221,11 +221,7 @@ class CutServiceTest {
         IndexInfo b = world.state.requireIndex("b");
         world.state = world.state.withIndex(
                 b.withGroups(List.of(b.groups().getFirst().settledOn(List.of(members.split(" "))))));
-        Shard shard = (Shard)
-                Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, _) -> null);
-        world.shards.put("n4", (_, _, _) -> Optional.of(shard));
-        BooleanSupplier serves =
-                () -> world.cuts("n4").shards().shard(b.uuid(), 0, 0).isPresent();
+        BooleanSupplier serves = servesOn("n4", b.uuid());
         world.write(world.groups.getLast());
         world.sim.run(Duration.ofSeconds(1));
 
@@ -236,6 +232,26 @@ class CutServiceTest {
 
         loseBAndWrite(3);
         assertThat(world.sim.runUntil(serves, Duration.ofSeconds(10))).isFalse();
+    }
+
+    @Test
+    void aNodeThatNeverStoppedServesNoHeldCutOfAnIndexThatHasLostWrites() {
+        UUID b = world.state.requireIndex("b").uuid();
+        BooleanSupplier serves = servesOn("n1", b);
+        world.write(world.groups.getLast());
+        world.sim.run(Duration.ofSeconds(1));
+        assertThat(serves.getAsBoolean()).isTrue();
+
+        loseBAndWrite(3);
+        world.sim.run(Duration.ofSeconds(3));
+        assertThat(serves.getAsBoolean()).isFalse();
+    }
+
+    private BooleanSupplier servesOn(String node, UUID index) {
+        Shard shard = (Shard)
+                Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, _) -> null);
+        world.shards.put(node, (_, _, _) -> Optional.of(shard));
+        return () -> world.cuts(node).shards().shard(index, 0, 0).isPresent();
     }
 
     @Test

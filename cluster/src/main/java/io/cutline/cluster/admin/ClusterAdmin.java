@@ -136,9 +136,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> putMapping(String index, List<Mapping.Field> fields) {
         return run(() -> {
             Command command = new Command.PutMapping(index, fields);
-            if (metadata.syncPatiently().get().metadata().rescue().number() > 0) {
-                awaitOpen(index);
-                settleTypes(command.applyTo(metadata.state()).requireIndex(index), fields);
+            boolean rescued = metadata.syncPatiently().get().metadata().rescue().number() > 0;
+            awaitOpen(index);
+            IndexInfo wanted = command.applyTo(metadata.state()).requireIndex(index);
+            // Even with no rescue, old disks can have made the metadata forget a field.
+            refuseClashes(wanted, fields);
+            if (rescued) {
+                settleTypes(wanted, fields);
             }
             change(command);
             documents.pushMapping(awaitOpen(index)).get();
@@ -151,7 +155,6 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
      */
     private void settleTypes(IndexInfo wanted, List<Mapping.Field> fields)
             throws InterruptedException, ExecutionException {
-        refuseClashes(wanted, fields);
         documents.pushMapping(wanted).get();
         refuseClashes(wanted, fields);
     }

@@ -131,6 +131,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     @Override
     public Optional<Shard> shard(UUID index, int epoch, int shard) {
+        return shard(index, epoch, shard, Long.MAX_VALUE);
+    }
+
+    @Override
+    public Optional<Shard> shard(UUID index, int epoch, int shard, long checkedNanos) {
         for (IndexInfo known : catalog.state().indices().values()) {
             if (known.uuid().equals(index) && known.epoch() == epoch) {
                 GroupInfo group = known.groupOf(shard);
@@ -139,7 +144,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                         || group.target().contains(self)
                         || group.learners().members().contains(self)
                         || group.learners().target().contains(self);
-                return replica != null && placedHere && replica.isReadable() && !replica.wasLeftBehindBy(group, self)
+                return replica != null
+                                && placedHere
+                                && replica.isReadable()
+                                && replica.raft().hasKeptItsHistorySince(checkedNanos)
+                                && !replica.wasLeftBehindBy(group, self)
                         ? Optional.of(replica.shard(shard))
                         : Optional.empty();
             }

@@ -41,6 +41,14 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     /** How far the log is on disk, committed or not. */
     long syncedIndex();
 
+    /**
+     * Whether this replica has been out of doubt since before that reading of {@code BootClock}, or since it first was. Otherwise it has
+     * been through a recovery election, whose winner may lack committed entries if two disks were old.
+     */
+    default boolean hasKeptItsHistorySince(long nanos) {
+        return true;
+    }
+
     /** The recorded members, and where they are moving. A replica that has just started holds no recovery election until it is told. */
     void expectMembers(List<String> members, List<String> target);
 

@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.core.ErrorCode;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile RatisRun run;
     private volatile List<String> learners = List.of();
+    private volatile long trustGivenUpNanos = Long.MIN_VALUE;
     private long upkeeps;
 
     /** A change to the files, made between two runs. */
@@ -148,6 +150,11 @@ final class RatisReplica implements RaftReplica, LogView {
     @Override
     public long syncedIndex() {
         return Math.max(run.syncedIndex(), run.appliedIndex());
+    }
+
+    @Override
+    public boolean hasKeptItsHistorySince(long nanos) {
+        return trustGivenUpNanos < nanos;
     }
 
     private Role role(RatisRun ratis, long term) {
@@ -364,6 +371,9 @@ final class RatisReplica implements RaftReplica, LogView {
     @Override
     public void storePromise(long term) {
         folder().writePromise(term);
+        if (wiring.gate().isTrusted()) {
+            trustGivenUpNanos = BootClock.nanoTime();
+        }
     }
 
     @Override
