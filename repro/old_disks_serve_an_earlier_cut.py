@@ -5,18 +5,17 @@ import sys
 from lib import *
 
 learner = sys.argv[1:] == ["learner"]
-with Cluster(6, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queries=0s") as c:
+with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queries=0s") as c:
     c.green()
     for t in (f"t{i}" for i in range(12)):
-        c.create(t, 1, {"v": "long"}, replicas=2 + learner); c.green()
+        c.create(t, 1, {"v": "long"}, replicas=2 + learner)
         hosts = {int(row["node"][1:]): row for row in c.call(0, "GET", "/_cat/shards?format=json")[1] if row["index"] == t}
         voters = sorted(n for n in hosts if hosts[n]["learner"] == "false")
-        spare = sorted({0, 1, 2} - set(hosts))
-        askers = sorted({3, 4, 5} - set(hosts))
-        if len(spare) >= 2 and askers: break
-        c.call(0, "DELETE", "/" + t); c.create("filler" + t, 1, {"v": "long"}, replicas=0)
+        spare = sorted({0, 1, 2} - set(hosts))[:2]
+        if len(spare) == 2: break
     else: print("could not stage: no group lies beside the metadata's voters"); sys.exit(2)
-    old, asker = voters[-2:], askers[0]; paused = [n for n in hosts if n not in old]
+    old, asker = voters[-2:], min(set(range(len(c.nodes))) - set(hosts) - set(spare)); paused = [n for n in hosts if n not in old]
+    say("old disks:", old, "paused:", paused)
     def write(n, ids, v):
         while (r := c.bulk(n, t, [(i, {"v": v}) for i in ids], 25))[0] != 200 or r[1]["errors"]: time.sleep(.1)
     write(asker, ["kept"], 1); c.green(asker); time.sleep(1)
@@ -27,11 +26,13 @@ with Cluster(6, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queries=0s") as
     for n in old: c.stop(n); shutil.rmtree(c.nodes[n]["data"]); os.rename(f"{c.dir}/old{n}", c.nodes[n]["data"])
     for n in old: c.start(n)
     time.sleep(3)
+    say("the metadata loses its majority")
     for n in spare: c.signal(n, "STOP")
     for n in paused: c.signal(n, "CONT")
     writer = spawn(write, old[0], ["new"], 1000); wrong, began = None, time.time()
     while not wrong and time.time() < began + 9:
-        r = c.sql(asker, f"SELECT sum(v) FROM {t}", timeout=9, cache=False, max_staleness="5m")
+        r = c.sql(asker, f"SELECT sum(v) FROM {t}", timeout=9, cache=False, max_staleness="5min")
+        assert r[0] != 400, r
         if r[0] == 200 and r[1]["rows"] != right[1]["rows"]: wrong = r
     say("before the loss:", brief(right), "; after it:", brief(r))
     if not wrong and writer.is_alive(): print("could not stage: the group took no write in time"); sys.exit(2)
