@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
+import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.Health;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.rpc.BootClock;
 import io.cutline.shard.Shard;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
@@ -250,6 +253,29 @@ class LearnersTest {
 
             cluster.admin().acceptDataLoss("a").join();
             awaitReplicas(cluster, 3, 2);
+        }
+    }
+
+    @Test
+    void aReplicaThatLivedThroughARecoveryElectionServesNoCutUntilALaterOneHasVouchedForIt() throws IOException {
+        try (TestCluster cluster = withTwoLearners()) {
+            int[] voters = numbers(group(cluster).members());
+            int learner = numbers(group(cluster).learners().members())[0];
+            UUID index = cluster.state().requireIndex("a").uuid();
+            long before = BootClock.nanoTime();
+            assertThat(cluster.node(learner).data().shard(index, 0, 0, before)).isPresent();
+
+            cluster.crash(voters[1], voters[2]);
+            cluster.start(voters[1], voters[2]).awaitGreen();
+            cluster.write("a", 1);
+            cluster.assertNothingLost("a");
+            for (int node : List.of(voters[0], learner)) {
+                LocalShards shards = cluster.node(node).data();
+                eventually()
+                        .until(() ->
+                                shards.shard(index, 0, 0, BootClock.nanoTime()).isPresent());
+                assertThat(shards.shard(index, 0, 0, before)).isEmpty();
+            }
         }
     }
 

@@ -13,7 +13,6 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.access.Rights;
 import io.cutline.core.data.FieldType;
 import io.cutline.core.data.Mapping;
-import io.cutline.core.rpc.BootClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,7 +23,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -357,28 +355,6 @@ class RecoveryTest {
                             cluster.admin().putMapping("a", List.of(new Mapping.Field("price", FieldType.DOUBLE)))
                                     ::join)
                     .hasMessageContaining("[price] cannot be changed");
-        }
-    }
-
-    @Test
-    @Execution(CONCURRENT)
-    void aVoterThatGaveWayInARecoveryElectionServesNoCutUntilALaterOneHasVouchedForIt() throws IOException {
-        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2)) {
-            cluster.awaitGreen();
-            cluster.createIndex("a", 1, 2);
-            cluster.awaitGreen();
-            UUID index = cluster.state().requireIndex("a").uuid();
-            long before = BootClock.nanoTime();
-            assertThat(cluster.node(0).data().shard(index, 0, 0, before)).isPresent();
-
-            cluster.crash(1, 2);
-            cluster.start(1, 2).awaitGreen();
-            eventually()
-                    .until(() -> cluster.node(0)
-                            .data()
-                            .shard(index, 0, 0, BootClock.nanoTime())
-                            .isPresent());
-            assertThat(cluster.node(0).data().shard(index, 0, 0, before)).isEmpty();
         }
     }
 

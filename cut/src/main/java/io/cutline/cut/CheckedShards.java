@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /**
  * This node's shards, as queries may read them. An old disk looks sound to a group's only replica, and so do two to a group of three.
  * They would serve an earlier cut with new writes under the lost ones' numbers. So a replica serves none until a cut covers its index
- * from after this process began, and after any recovery election that the replica gave way to. The assembler allows such a cut only if
+ * from after this process began, and after any recovery election that the replica has lived through. The assembler allows such a cut only if
  * nothing of the earlier ones is missing. Thread-safe.
  */
 final class CheckedShards implements LocalShards {

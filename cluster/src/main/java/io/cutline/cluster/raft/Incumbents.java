@@ -1,6 +1,7 @@
 package io.cutline.cluster.raft;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,6 +31,12 @@ public record Incumbents(long term, long edition, Map<String, Long> nonces) {
     /** Whether another holds the seat of the node that has this nonce. */
     boolean displace(String node, long nonce) {
         return of(node).filter(seated -> seated != nonce).isPresent();
+    }
+
+    /** Whether {@code earlier} seated any of these nodes, and all of those have been displaced. */
+    boolean displaceAll(List<String> nodes, Incumbents earlier) {
+        List<String> seated = nodes.stream().filter(earlier.nonces::containsKey).toList();
+        return !seated.isEmpty() && seated.stream().noneMatch(node -> of(node).equals(earlier.of(node)));
     }
 
     /** The next edition. A leader that has since followed a later one changes nothing. */

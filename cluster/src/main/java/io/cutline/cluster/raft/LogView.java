@@ -13,6 +13,9 @@ interface LogView {
     /** Returns once it is durable. */
     void storePromise(long term);
 
+    /** This replica was running, and its group is starting again by a recovery election. No entry of the winner has come yet. */
+    default void noteRecoveryElection() {}
+
     /** The end of the log. Asked only between two incoming messages. */
     Machine.Position last();
 

@@ -42,8 +42,8 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
     long syncedIndex();
 
     /**
-     * Whether this replica has been out of doubt since before that reading of {@code BootClock}, or since it first was. Otherwise it has
-     * been through a recovery election, whose winner may lack committed entries if two disks were old.
+     * False if this replica has lived through a recovery election since that reading of {@code BootClock}. If two disks were old, the
+     * winner may lack committed entries.
      */
     default boolean hasKeptItsHistorySince(long nanos) {
         return true;

@@ -48,7 +48,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final AtomicBoolean stopped = new AtomicBoolean();
     private volatile RatisRun run;
     private volatile List<String> learners = List.of();
-    private volatile long trustGivenUpNanos = Long.MIN_VALUE;
+    private volatile long recoveryElectionNanos = Long.MIN_VALUE;
     private long upkeeps;
 
     /** A change to the files, made between two runs. */
@@ -154,7 +154,7 @@ final class RatisReplica implements RaftReplica, LogView {
 
     @Override
     public boolean hasKeptItsHistorySince(long nanos) {
-        return trustGivenUpNanos < nanos;
+        return recoveryElectionNanos < nanos;
     }
 
     private Role role(RatisRun ratis, long term) {
@@ -371,9 +371,11 @@ final class RatisReplica implements RaftReplica, LogView {
     @Override
     public void storePromise(long term) {
         folder().writePromise(term);
-        if (wiring.gate().isTrusted()) {
-            trustGivenUpNanos = BootClock.nanoTime();
-        }
+    }
+
+    @Override
+    public void noteRecoveryElection() {
+        recoveryElectionNanos = BootClock.nanoTime();
     }
 
     @Override

@@ -170,6 +170,10 @@ final class RecoveryGate {
             standing = new Admitted(term, pass.index().get());
         }
         if (Incumbents.BY_AGE.compare(told, incumbents) > 0) {
+            // A learner takes no part in a recovery election, but every voter comes out of one with a new nonce.
+            if (told.displaceAll(log.voters().all(), incumbents)) {
+                log.noteRecoveryElection();
+            }
             incumbents = told;
         }
         return Optional.empty();
@@ -227,6 +231,9 @@ final class RecoveryGate {
         }
         // If the winner loses its disk and gets it back later, no other log may have used its term meanwhile.
         log.storePromise(term);
+        if (report.trusted()) {
+            log.noteRecoveryElection();
+        }
         doubt();
         return Optional.of(new Promise(nonce, last));
     }
