@@ -17,3 +17,5 @@ and change nothing.
 
 **What is left.** A node that is down is taken for gone, which is what the command says. Without the metadata nobody is listed as up, so
 `accept-metadata-loss` takes a voter that is silent for 2 s for gone.
+
+**Attacked.** Someone else read each state that a host can be in, and found no intact replica on a node that is up given up. What the command does give up is now [kept aside](bug-new-forgotten-replicas.md) if it may be an only copy.

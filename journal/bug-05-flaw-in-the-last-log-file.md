@@ -18,5 +18,12 @@ The mark is never synced, as it may safely be too low. When a tail past the mark
 **Cost.** An unsynced write of 16 bytes for each log entry, which was not timed, and one new file that older builds ignore. A voter with such a flaw is rebuilt
 whole, where it used to fetch only the tail. A file-by-file copy of a running node's folder may be taken for a damaged one.
 
-**Left.** After a power cut the mark may be as old as the kernel's write-back, about 30 s, and a folder of an older build has none until its first entry is applied.
-Damage past the mark is then still cut off with only the warning and the copy.
+**Attacked.** Someone else cut a lone node's power eight times under load, four of them with the marks forced to disk first. It always came back whole. Two holes were closed.
+
+After a power cut the mark may be 30 s old, and a folder of an older build has none, so rot past it was still cut off. The log is written in order over zeros, so a torn entry runs past the
+file's end or into zeros that last to the end of a sector. On a lone voter any other flaw is now damage (`DamageTest.withoutItsMarkALoneVoterStillTellsRotFromATear`, which also tears the file at every
+byte). A file system that shows old data after a crash, as ext4 may with `data=writeback`, can so leave a lone node red.
+
+A log folder that vanished before the first checkpoint gave an empty, green index. That is damage too (`RecoveryTest.aLogThatVanishes…`).
+
+**Left.** Damage past the mark that looks like a tear, such as a sector of zeros, is cut off with the warning and the copy. If a cut held those writes, SQL then says that they are lost.

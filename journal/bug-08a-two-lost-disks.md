@@ -22,5 +22,8 @@ than the voters had. So it now also compares who wrote an entry, which is random
 stale replica would have nobody to vote with. Appends to a learner have one more field, which older builds skip.
 
 **Left.** Old disks leave no trace among the voters, so without learners only the cuts can notice that loss. A learner cannot compare entries that it or the leader has dropped
-from its log, and one that is sent a snapshot takes it. While a group moves, an intact replica that has already
-left the voters is still counted.
+from its log, and one that is sent a snapshot takes it.
+
+**Attacked.** While a group moved, an intact replica that had already left the voters was counted, so two lost disks were again silent. Once all newcomers vote, half of the target must now
+be sound too (`PeerReportsTest`; it was not staged on nodes). So an index without replicas needs an operator if the node that it is just moving to loses its disk. Two old disks also gave
+[wrong answers](bug-10-lost-numbers-used-again.md).

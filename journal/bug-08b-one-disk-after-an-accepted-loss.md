@@ -12,3 +12,5 @@ group's second member clears it.
 
 **Cost.** An added field in the metadata, which an older build refuses while it is set. A group that an older build rescued, and that still has one
 member, lacks the mark: its writes wait until it has a second replica, or until the nodes that are gone have been drained.
+
+**Attacked.** Someone else read it for siblings and new failures, and found none.

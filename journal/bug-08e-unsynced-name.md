@@ -11,3 +11,5 @@ name, so the list stays the same, and a power cut could take a file whose entrie
 `LogFolder` as Ratis would, and cuts no power.
 
 **Cost.** One more sync after a truncation.
+
+**Attacked.** Someone else read it, and ran the power cuts of [bug 1](bug-01-full-disks.md), which were not aimed at a truncation. Nothing came of either.

@@ -19,6 +19,10 @@ checks the lineage across restarts. The cut simulation now carries lineages, so 
 **Cost.** Up to nine marks of three numbers for each group in each answer, and one in the ledger. They are added fields that an older build skips. After a
 restart, a lone replica serves queries only from the first cut on, and not at all while another group of its index has no leader.
 
+**Attacked.** Someone else gave two of three voters old disks, and paused the metadata so that no verdict came. The third voter, and in another run a learner, answered 1001 at a cut whose sum
+was 11 (`repro/old_disks_serve_an_earlier_cut.py`). By reading, a held cut could be served so after the verdict too. Now every replica waits for a cut from after its process began, and from after any
+recovery election that it lived through. A learner tells those by its voters' new nonces. No replica serves an epoch that has lost writes. The tests are `CutServiceTest.aReplicaThatHasStarted…`, `aNodeThatNeverStopped…` and
+`LearnersTest.aReplicaThatLivedThrough…`. It costs availability: after a recovery election, an index answers again only with its next cut.
+
 **What is left.** A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
-before the assembler hears the group. The term in which a folder of an older build was last written is not covered. A group with several members that loses more
-disks than is promised for gets the verdict, but can serve the last cut in the moment before it.
+before the assembler hears the group. The term in which a folder of an older build was last written is not covered.

@@ -18,3 +18,6 @@ it takes effect, through a call that an older build does not serve.
 
 **What is left.** An index that an older build has already given two types for one field is not mended. A forgotten field still refuses documents that do not fit it,
 though the mapping does not show it.
+
+**Attacked.** Old disks make the metadata forget a field with no accepted loss, and it could then be added with another type. Every change of a mapping now asks the groups first
+(`RecoveryTest.aFieldThatOldDisks…`). So it needs a leader of this build in each of the index's groups, and without one changes nothing.

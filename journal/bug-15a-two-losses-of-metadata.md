@@ -14,3 +14,5 @@ versions and cut ids all start from a million times that number, and the rescue 
 
 **What is left.** If no node in reach saw the earlier loss, only the clock tells of it. That fails if the clock was set back to before that loss, or if
 that loss was itself within 17 minutes of a third, and so ran ahead of the clock.
+
+**Attacked.** Someone else read it for siblings and new failures, and found none.

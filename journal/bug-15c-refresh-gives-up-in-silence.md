@@ -10,3 +10,5 @@ after 5 s, though no cut held it.
 **Test.** `RefreshTimeoutTest` failed before the fix.
 
 **Cost.** One more field, in those replies only.
+
+**Attacked.** Someone else read it for siblings and new failures, and found none.

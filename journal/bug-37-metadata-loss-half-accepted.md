@@ -13,4 +13,5 @@ first logs its voters, with a version from the start of that era. The command on
 
 **Cost.** The call that forces a replica has an added field, so the survivors must all run this build.
 
-**What is left.** The metadata may also forget that a replica moved, or that an index began a new epoch. Neither was staged.
+**Attacked.** Someone else had the metadata forget that an index began a new epoch. The next `accept-data-loss` used that number again, for other rows, although cuts and views are kept by it. After a loss of
+metadata, an index's next epoch now starts from the era's number (`AcceptedLossTest.anEpochThatTheMetadataForgotIsNotUsedAgain`). For a forgotten move, see [what is kept](bug-new-forgotten-replicas.md).

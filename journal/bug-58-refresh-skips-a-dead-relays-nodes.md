@@ -11,3 +11,5 @@ not taken for failed.
 **Test.** `LargeClusterTest.aWriteIsVisibleOnlyOnce…`, with a crash and with a pause, failed before the fix.
 
 **Cost.** A relay that is silent, and not yet listed as down, holds such a write for 1.8 s, where it was 1.5.
+
+**Attacked.** Someone else read it for siblings and new failures, and found none.

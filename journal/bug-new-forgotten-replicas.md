@@ -12,4 +12,11 @@ rescued since, the folder is moved to `forgotten/` with a warning. Nothing delet
 
 **Cost.** One small file for each replica, which older builds ignore. After a rescue, a node that was away also keeps replicas that were rightly moved or deleted meanwhile, until an operator removes them.
 
-**Left.** No command takes such a folder back, and health does not mention it. Metadata that goes back with no rescue, because two of its voters have old disks, is not noticed once its version has caught up.
+**Attacked.** Old disks take the metadata back with no rescue. Once its version had caught up, nodes again deleted the only copies of a forgotten index and of a forgotten move
+(`RecoveryTest.metadataThatGoesBackWithNoRescueDeletesNoOnlyCopy`). And `accept-data-loss` deleted a damaged only replica, however small the damage.
+
+A deletion now needs evidence. The metadata remembers the last 500 indices that were deleted, in a field that older builds skip. A replica of any other index goes only if its group is still listed, it is not
+damaged, and some listed voter's log reaches its commit mark. Otherwise it is kept. That costs disk: what an override gives up mostly stays in `forgotten/`, and so does a replica that
+was moved while its node was away, if no voter has its replica open when the node returns.
+
+**Left.** No command takes such a folder back, and health does not mention it. After a forgotten move, an old disk at the source that has since taken as many entries again passes for up to date.

@@ -12,3 +12,5 @@ then opened the new ones and found the damage. One bad disk so made two damaged 
 **Cost.** None measured: the old files are deleted a little later.
 
 **Left.** The leader sends the same files again until its own background check finds the damage.
+
+**Attacked.** Someone else read through a crash at each step of the install, and found nothing. No power cut was aimed at one.

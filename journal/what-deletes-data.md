@@ -15,15 +15,12 @@ truncation of a file, and held each against that rule. This was reading, except 
 | `ManagedReplica.prepare` | a damaged or outdated replica, to `damaged/` | The peers are sure to have every write. [It failed](bug-01-full-disks.md). What a rescue made outdated, an operator gave up. |
 | `ManagedReplica.tend` | `damaged/` | Its successor has caught up with those peers. |
 | `ReplicaFolder.setAside` | a second damaged replica, when one is aside | The same check has just passed again. |
-| `ManagedReplica.discard` | a replica that the metadata does not list | The index was deleted, the move has settled on replicas that had caught up, or an operator gave it up. [It failed](bug-new-forgotten-replicas.md) after a loss of metadata. |
+| `ManagedReplica.discard` | a replica that the metadata does not list | The metadata remembers deleting the index, or a listed voter's log reaches its commit mark. [It failed](bug-new-forgotten-replicas.md) after a loss of metadata. |
 | Lucene | old commits and merged segments | A later commit holds them. Segments without a commit are damage, and no writer is opened on them. |
 | `DataFolder`, `SnapshotReceiver`, `SpillFolder`, `WarmUp`, pins and scratch | trash, half a snapshot, temporary files | None is the copy of record of anything. |
 | `BackupWriter` | an unfinished backup | It was never reported as made. |
 
 ## What the rule still rests on
 
-An old disk looks intact. So a damaged replica gives way to two intact voters even if one is old and the other lagged, and its files then go. That takes two bad disks.
-
-A replica whose whole log folder vanishes before its first checkpoint is taken for an old disk too.
-
-`accept-data-loss` on an only replica that is damaged starts the group empty, and deletes that replica, however small the damage. Copy its folder first.
+An old disk looks intact. Only a log that ends before another replica's commit mark shows it up, and a mark may be too low after a power cut. So with two bad disks and a third that lagged, a damaged replica's
+last writes can still go. Lengths of logs are compared, and not their entries.

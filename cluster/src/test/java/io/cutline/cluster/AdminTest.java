@@ -122,7 +122,8 @@ class AdminTest {
                             == 4);
             cluster.admin().acceptDataLoss("copied").join();
             cluster.admin().acceptDataLoss("single").join();
-            assertThat(cluster.state().indices().values()).allMatch(index -> index.epoch() == 1);
+            int era = cluster.state().metadata().rescue().number();
+            assertThat(cluster.state().indices().values()).allMatch(index -> index.epoch() == era);
             assertThat(cluster.count("copied")).isEqualTo(60);
             assertThat(cluster.count("single")).isBetween(1L, 59L);
 
