@@ -20,6 +20,6 @@ stay in place, and are tried again. One that can still serve does so, and hands 
 
 **Left.** A replica is damaged as a whole. Two with sound logs and rotten segments could feed a lagging third, and do not.
 
-**Attacked.** Someone else cut the power on four nodes 15 times, with real loss of unsynced data and mostly during a drain, and each time wiped, aged or damaged one disk. The cluster
+**Attacked.** Someone else cut the power on four nodes 15 times, with real loss of unsynced data and about half of them in the middle of a move, and each time wiped, aged or damaged one disk. The cluster
 always turned green by itself, and lost no acknowledged write. But a damaged replica gave way to an old one and a lagging one, and was then deleted with the only copy. Now some peer's log must reach
 its commit mark, and a peer counts only once it has opened, and so checked its files (`PeerReports`; `RecoveryTest.aDamagedReplicaDoesNotGiveWayToAnOldOneAndALaggingOne`). Reports have one more field, which older builds skip.

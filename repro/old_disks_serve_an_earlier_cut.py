@@ -25,7 +25,7 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
     while (right := c.sql(asker, f"SELECT sum(v) FROM {t}", freshness="latest"))[0] != 200: time.sleep(.2)
     for n in old: c.stop(n); shutil.rmtree(c.nodes[n]["data"]); os.rename(f"{c.dir}/old{n}", c.nodes[n]["data"])
     for n in old: c.start(n)
-    time.sleep(3)
+    while sum(f"[{t}]" in p and "has restarted" in p for p in c.call(asker, "GET", "/_cluster/health")[1]["problems"]) < 2: time.sleep(.2)
     say("the metadata loses its majority")
     for n in spare: c.signal(n, "STOP")
     for n in paused: c.signal(n, "CONT")
