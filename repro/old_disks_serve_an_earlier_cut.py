@@ -25,7 +25,9 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
     while (right := c.sql(asker, f"SELECT sum(v) FROM {t}", freshness="latest"))[0] != 200: time.sleep(.2)
     for n in old: c.stop(n); shutil.rmtree(c.nodes[n]["data"]); os.rename(f"{c.dir}/old{n}", c.nodes[n]["data"])
     for n in old: c.start(n)
-    while sum(f"[{t}]" in p and "has restarted" in p for p in c.call(asker, "GET", "/_cluster/health")[1]["problems"]) < 2: time.sleep(.2)
+    say("the old disks are back"); began = time.time()
+    while sum("has restarted" in p for p in (problems := [p for p in c.call(asker, "GET", "/_cluster/health")[1]["problems"] if f"[{t}]" in p])) < 2:
+        if time.time() > began + 25: print("could not stage:", problems); sys.exit(2)
     say("the metadata loses its majority")
     for n in spare: c.signal(n, "STOP")
     for n in paused: c.signal(n, "CONT")

@@ -3,9 +3,16 @@ from that, before it has heard from any other, gives an old cut a young age. A l
 import sys
 from lib import *
 
-SOURCE = open(os.path.dirname(os.path.abspath(__file__)) + "/../acceptance/src/test/resources/suspend.c").read()
+SOURCE = open(os.path.dirname(os.path.abspath(__file__)) + "/../acceptance/src/test/resources/suspend.c").read() + """
+#include <string.h>
+/* The node looks the function up in the C library itself. */
+void *dlsym(void *in, const char *name) {
+    static void *(*real)(void *, const char *);
+    if (!real) real = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34");
+    return in != RTLD_NEXT && !strcmp(name, "clock_gettime") ? (void *) clock_gettime : real(in, name);
+}"""
 library, slept, PAUSE = f"{SCRATCH}/stopped-{PORT}.so", f"{SCRATCH}/slept-{PORT}", 12
-subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-xc", "-", "-ldl"], check=True, input=SOURCE.replace("if (clock == CLOCK_MONOTONIC)", "if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME)").encode())
+subprocess.run(["gcc", "-shared", "-fPIC", "-Wl,-Bsymbolic", "-o", library, "-xc", "-", "-ldl"], check=True, input=SOURCE.replace("if (clock == CLOCK_MONOTONIC)", "if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME)").encode())
 open(slept, "wb").write(bytes(8))
 c = Cluster(2, "400m", "-Dcutline.cores=2"); c.env |= {"LD_PRELOAD": library, "SUSPENDED": slept}
 with c:
