@@ -26,8 +26,9 @@ with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queri
     for n in old: c.stop(n); shutil.rmtree(c.nodes[n]["data"]); os.rename(f"{c.dir}/old{n}", c.nodes[n]["data"])
     for n in old: c.start(n)
     say("the old disks are back"); began = time.time()
-    while sum("has restarted" in p for p in (problems := [p for p in c.call(asker, "GET", "/_cluster/health")[1]["problems"] if f"[{t}]" in p])) < 2:
-        if time.time() > began + 25: print("could not stage:", problems); sys.exit(2)
+    problems = lambda: [p for p in c.call(asker, "GET", "/_cluster/health")[1]["problems"] if f"[{t}]" in p]
+    while sum("has restarted" in p for p in problems()) < 2:
+        if time.time() > began + 25: print("could not stage:", problems()); sys.exit(2)
     say("the metadata loses its majority")
     for n in spare: c.signal(n, "STOP")
     for n in paused: c.signal(n, "CONT")
