@@ -1,0 +1,25 @@
+# Bug 50: failures that the journal admitted, and nobody had staged
+
+**It is open.** Four now have a script that is expected to fail.
+
+**A replica that cannot write is never moved.** `replica_that_cannot_write_is_never_moved.py`. After 40 s, with `--rebuild-after 5s`, all three replicas of such a node were still on it, and health was yellow.
+Writes went on. [Placement](placement.md#known-limits) rebuilds the replicas of a node that is down, and this one is up. Drain it. A limit on the size of files stands in for the full disk.
+
+**A query that has begun to stream fails if its own node is paused.** `paused_node_fails_streaming_query.py`. After pauses of 43 and 53 s, a cursor's next fetch gave 58000, "no longer has the cut".
+A paused node renews no lease, and only a query that has given no row can [start again](tail-latency.md).
+
+**A lost request waits 15 s.** `lost_request_waits_for_its_timeout.py`. When the first request of each query is dropped, some 27 are hedged. Then `RetryBudget` is spent, and the next waits for its timeout,
+though two other replicas are idle. Its answer still comes. TCP loses no single request, so the script's relay drops them.
+
+**A replica that can answer but not call blocks an election,** if the third is down. `candidate_that_cannot_call_blocks_election.py written`. The four groups of twelve that it had led, and only those, saved no write
+until the link was mended. We take it that it had logged a write that it could not send, and so refused its vote to the shorter log. That takes two faults, and promise 6 covers one.
+
+[The review's own doubt](protocol-review.md) was about equal logs, where the first by name holds back its pre-vote. **That did not show:** all groups elected a leader. The same script stages it with no argument, and CI leaves that out.
+
+**Not staged.**
+
+- Overloaded replicas fail queries with 58000.
+- Above 16 nodes, a broken link to the metadata's leader may not be gone round. [Bug 57](bug-57-way-round-forgotten.md) mended a part of that.
+- Never explained: [cuts of 5.3 to 7.4 s](fault-check.md), [a wiped node that was still yellow after 4.5 minutes](recovery-under-load.md), and [an index out of bounds in a divided join](protocol-review.md).
+
+**Mended.** The manual said that an index has at most 6 replicas, and that the number is fixed. It may have 63 beyond the first, and the number can be changed.
