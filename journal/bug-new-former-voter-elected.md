@@ -13,3 +13,8 @@ Its refusal says so, and the claimant asks its own members in the next round.
 **Cost.** Two added fields in the election's messages. A node of the older build sends no list, so newcomers of this build do not promise to it. A recovery election in the middle of a move may take a second round.
 
 **What is left.** The rule is only as good as the newcomers' own word on the members. One that its metadata already lists as a member promises as before.
+
+**Attacked.** Someone else read the rule beside the overrides, the seats and the roster, and found no way for it to lose a write: it only ever refuses a promise. Three real nodes were killed at once, one lost its disk, and all 201 documents came back.
+It has one more cost. At the end of a move, the log has dropped a dead member and the metadata has yet to record that. If the newcomer and one other voter restart just then, the group now has no leader until
+the dead member returns or an operator runs `accept-data-loss`. Before, the third voter was elected. `FormerVoterTest.expectedToFailTwoRestartsAtTheEndOfAMoveWaitForTheDeadMember` shows it in simulation, and without the rule all its seeds elect a leader.
+The rule stays, since a second leader is worse. The override was not run on such a group; the test only tells the replicas of the new members, as it would.

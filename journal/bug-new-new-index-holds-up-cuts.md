@@ -9,3 +9,5 @@
 **Test.** `CutServiceTest.aNewIndexHoldsUpNoCutWhileItHasNoLeader` failed before. The two seeds were not run again.
 
 **Cost.** None that we know of.
+
+**Attacked.** Fifteen indices were created on three real nodes, twelve under a name that had just been deleted, and seven with one node dead. Each was queried at once from another node, then written with a refresh and joined. All answers were right.

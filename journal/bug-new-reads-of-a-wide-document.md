@@ -12,3 +12,6 @@ The leader charges the document until it hands it over, and refuses while a quar
 **Cost.** A wide document takes two calls, and is read twice. Its `GET` can now get 429. The call has an added field, and the new kind of reply goes only to a node that sent it.
 
 **What is left.** The leader reads the document to learn its size, uncharged, on as many threads as it has for reads.
+
+**Attacked.** Six clients read one document for a minute from three nodes of 512 MB, while it was rewritten 230 times at sizes from 10 bytes to 3 MB, with characters of one to four bytes. Each node was paused in turn for 6 s.
+Of 4,401 answers, 1,800 of them wide, none was stale, torn or refused.

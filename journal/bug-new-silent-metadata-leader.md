@@ -9,3 +9,5 @@
 **Test.** All seven cases of `SilentLeaderTest` failed before.
 
 **Cost.** While there is no leader, the voters that do answer are polled more often.
+
+**Attacked.** By reading only: the side poll goes through the same checks as any other, so a deposed leader can give it no older state and no longer lease than before. Nothing was found.
