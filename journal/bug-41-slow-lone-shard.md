@@ -10,3 +10,8 @@ failed on the sound nodes (promise 6).
 **Test.** `CutServiceTest.anIndexWhoseGroupsAreHeardOnlyByTurnsHoldsUpNoOther`, which failed without the fix.
 
 **Cost.** While such a node lasts, the other indices' cuts are up to about 3.7 s old, and `latest` waits as long. A connection that has read one of them waits for a later cut of the slow node's index.
+
+**Attacked.** Someone who had not written the fix had groups decline at random in 20 simulated runs, and found no torn cut. But an index whose group always answered 3.3 to 3.7 s late, which
+used to be in every cut, was now in none, so its queries failed: each round was published without it just before its answer came. An overdue round is now published only while no round that is still kept has
+all its answers. `CutServiceTest.anIndexWhoseGroupAnswersJustWithinARoundStaysInTheCuts` failed before that. Delays of 3.3 and 3.5 s now cost what they did at first. At 3.7 s, a tenth of a
+second short of where it always was left out, the index still fell behind. The other indices' cuts may be about 4 s old while a late index is waited for.

@@ -168,10 +168,14 @@ final class Assembler {
         List<IndexInfo> indices = openIndices(state);
         List<IndexInfo> awaited =
                 indices.stream().filter(this::isWorthWaitingFor).toList();
+        Predicate<Round> isWhole = round -> awaited.stream().allMatch(round::isComplete);
+        // While rounds do get whole, however late, publishing them sooner would leave a slow index out of every cut.
+        Predicate<Round> isReady = rounds.stream().anyMatch(isWhole)
+                ? isWhole
+                : round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS;
         rounds.reversed().stream()
                 .filter(round -> round.instant() > publishedInstant)
-                .filter(round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS
-                        || awaited.stream().allMatch(round::isComplete))
+                .filter(isReady)
                 .filter(round -> indices.stream().anyMatch(round::isComplete))
                 .findFirst()
                 .ifPresent(round -> publish(round, state));

@@ -117,6 +117,14 @@ class CutServiceTest {
     }
 
     @Test
+    void anIndexWhoseGroupAnswersJustWithinARoundStaysInTheCuts() {
+        world.answerDelays.put(world.groups.getFirst().id(), Duration.ofMillis(3500));
+        world.sim.run(Duration.ofSeconds(40));
+        assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                .isLessThan(4000);
+    }
+
+    @Test
     void aNodeThatWasCutOffWaitsBrieflyForAFreshCut() {
         world.sim.network().isolate("n1", world.nodes);
         world.sim.run(Duration.ofSeconds(3));

@@ -95,6 +95,9 @@ final class CutWorld {
     /** The groups whose leaders vouch for no instant just now. */
     final Set<UUID> declining = new HashSet<>();
 
+    /** By group, how long its leader takes to vouch for an instant. */
+    final Map<UUID, Duration> answerDelays = new HashMap<>();
+
     private final Bug bug;
     private final Tree tree;
     private final Map<String, CutService> services = new HashMap<>();
@@ -172,7 +175,7 @@ final class CutWorld {
                 health,
                 catalog(name),
                 metadataBlob(metadataReplica),
-                timelines(local),
+                delayed(timelines(local)),
                 (index, epoch, shard) ->
                         shards.getOrDefault(name, (_, _, _) -> Optional.empty()).shard(index, epoch, shard),
                 sim.random(),
@@ -198,6 +201,15 @@ final class CutWorld {
 
     private boolean isHeard(String from, String to) {
         return !node(from).hasCrashed() && !sim.network().isBlocked(from, to);
+    }
+
+    private Timelines delayed(Timelines prompt) {
+        return (group, early, late) -> {
+            CompletableFuture<Void> due = new CompletableFuture<>();
+            Optional.ofNullable(answerDelays.get(group))
+                    .ifPresentOrElse(delay -> sim.after(delay, () -> due.complete(null)), () -> due.complete(null));
+            return prompt.committedAt(group, early, late).thenCombine(due, (answer, _) -> answer);
+        };
     }
 
     private Timelines timelines(Map<UUID, Replica> local) {
