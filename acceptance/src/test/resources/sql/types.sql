@@ -27,3 +27,12 @@ SELECT id FROM sales WHERE (qty, id) > (7, 5)
 SELECT id FROM sales WHERE (code, qty) IN (('m0', 3), ('m2', -4))
 error SELECT id FROM sales WHERE qty
 error SELECT NOT code FROM sales
+
+-- PostgreSQL would shorten these names and wrap these oids
+SELECT repeat('x', 63)::name::text, NULL::name::text, 0::oid::bigint, '4294967295'::oid::bigint, NULL::oid::bigint
+SELECT code::name::text, count(*)::oid::bigint FROM sales GROUP BY code::name
+SELECT id, CASE WHEN qty >= 0 THEN qty::int::oid::bigint END FROM sales
+unsupported SELECT repeat('é', 32)::name::text
+unsupported SELECT (code || repeat('x', 64))::name::text FROM sales
+unsupported SELECT '-1'::oid::bigint
+unsupported SELECT qty::int::oid::bigint FROM sales

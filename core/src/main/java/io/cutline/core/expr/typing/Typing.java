@@ -94,7 +94,27 @@ public final class Typing {
 
     /** An explicit cast. The modifiers are those of {@code numeric(p, s)} or {@code varchar(n)}. */
     public Expr cast(Expr expr, String typeName, List<Integer> modifiers) {
-        return Coercion.constrain(coerce(expr, type(typeName)), typeName, modifiers);
+        Expr value = Coercion.constrain(coerce(expr, type(typeName)), typeName, modifiers);
+        return switch (typeName) {
+            case "name" ->
+                refusedIf(
+                        operator(">", function("octet_length", List.of(value)), number("63")),
+                        value,
+                        "a name of more than 63 bytes is not supported: cast to text");
+            case "oid" ->
+                refusedIf(
+                        Exprs.or(
+                                List.of(operator("<", value, number("0")), operator(">", value, number("4294967295")))),
+                        value,
+                        "an oid below 0 or above 4294967295 is not supported: cast to bigint");
+            default -> value;
+        };
+    }
+
+    /** For a type that stands for a narrower one of PostgreSQL's, which would shorten or wrap what does not fit. */
+    private Expr refusedIf(Expr tooLarge, Expr value, String message) {
+        Expr refusal = Exprs.raising(ErrorCode.UNSUPPORTED.error(message), value.type());
+        return caseWhen(List.of(tooLarge), List.of(refusal), value);
     }
 
     /** Converts to a type that the context has chosen. */
