@@ -28,6 +28,10 @@ and two methods of `TimeZonesTest`, "tables" in `HostileInputTest.largeButFair`,
 refused. `(… ORDER BY a) ORDER BY b` and `(… LIMIT 2) LIMIT 1` are errors, as in PostgreSQL. Some invalid times get 0A000 and not
 22007. Speed was not measured. No stored format and no message between nodes changed.
 
-**Left.** A plan may be 300 levels deep and a chain of `JOIN`s 250, so more tables than that still get 54001. Casts to `name` and `oid` neither shorten
-nor wrap. Some text that PostgreSQL rejects is taken in its plain meaning. Some that it takes gets another error than 0A000: scraps
-such as `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM`, and settings that are unknown here (42704).
+**Left.** A plan may be 300 levels deep and a chain of `JOIN`s 250, so more tables than that still get 54001. Some text that PostgreSQL rejects is taken in its plain meaning. Some that it takes gets another error than 0A000: scraps
+such as `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM`, and settings that are unknown here (42704). `rare_sql_differences.py` shows eight such cases, and is expected to fail.
+
+**Attacked.** Someone who had not written the fixes sent 85 more statements to both systems, and found no new wrong rows. Casts to `name` and `oid` neither
+shortened nor wrapped, in silence. They now get 0A000 for a value that does not fit, also for an index's name of over 63 bytes; the last cases of `types.sql` show it, and its
+`unsupported` ones failed before. The usual ways to set a path with `public` work. `SET search_path = pg_catalog` is refused. That stops neither `pg_dump`, which needs `set_config`, nor
+`postgres_fdw`, which needs `DECLARE`, since both of those are refused anyway; neither program was run. `SHOW search_path` drops the quotes of a path that was set.

@@ -28,3 +28,6 @@ for it. A fix could end a segment early once many of its values share a hash.
 **Attacked.** Someone who had not written the fix read every use of `SeededHash`, and found none that is stored or sent: the partitions that it chooses are one node's own files. Joins, groups and
 views on two nodes, each with its own secret, gave right answers. But Lucene's table can be reached after all: `colliding_keywords_slow_a_flush.py` makes 65,536 colliding keywords of valid UTF-8,
 which cost a node 24 CPU-s where others cost 8. It is expected to fail.
+
+The case of `StoppingTest` for a list of one hash was dropped, and someone else checked that by reading. Its strings no longer collide, nor can a client choose any that do; equal values and NULLs share one slot.
+`CollisionsTest.inAnInList` guards what it did, that such a list holds no core. The checkpoint between two probes in `InList` stays, and has no test now.

@@ -21,3 +21,7 @@ statement again after each Sync has it read again each time. A session that is o
 
 **Left.** A port still takes 8,192 connections whatever the heap, and each has uncharged its own objects, its startup settings, a short statement, and up to 64 KB of a message that it is sending. The estimate of 200 bytes a token is for
 ordinary plans. Named statements are never taken back, so sessions that keep enough of them have other queries refused.
+
+**Attacked.** Someone who had not written the fix staged what is left, and it does end a node. 8,000 idle connections did no harm at 256 or 512 MB, but the heap ran out at both once each had sent
+most of a statement of 65,000 bytes. `half_sent_statements_end_node.py` shows it, and is expected to fail. No fix was tried. `Input` lets the first 64 KB of a message in free, so that a full node still takes
+short statements; a fix could bound those bytes for all connections together.
