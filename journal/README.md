@@ -87,3 +87,76 @@ Where a later entry reversed part of an earlier one, the list says so.
 - [Fuzzing what reads the network](fuzzing.md)
 - [How long the tests take](test-time.md)
 - [Modules, names, and the end of Calcite](modules-and-names.md)
+
+## Bugs
+
+An outside check of f5f98ea found those that have numbers. Each entry says how one showed, its cause, the fix, its test and its cost. Those still open are in the README's [known issues](../README.md#known-issues).
+
+- [What deletes data](what-deletes-data.md)
+- [The refused work](refused-work.md)
+- 1: [Full disks lost acknowledged writes](bug-01-full-disks.md)
+- 2: [A replaced node that wakes voted beside its replacement](bug-02-woken-predecessor.md)
+- 3: [Accepting a loss deleted replicas that were still opening](bug-03-override-deletes-intact-replicas.md)
+- 4: [A sole seed with an old disk acknowledged writes that were lost](bug-04-sole-seed.md)
+- 5: [One flipped byte dropped every later write](bug-05-flaw-in-the-last-log-file.md)
+- 6: [Loading a file changed values and dropped rows](bug-06-load-changes-rows.md)
+- 7: [Commands acted on another cluster or folder](bug-07-commands-on-another-cluster.md)
+- 8a: [Two lost disks were a silent loss](bug-08a-two-lost-disks.md)
+- 8b: [An accepted loss allowed writes to one disk for good](bug-08b-one-disk-after-an-accepted-loss.md)
+- 8c: [Cut-off nodes take writes to an index whose deletion was forced](bug-08c-forced-deletion.md)
+- 8d: [`init` could found a second cluster](bug-08d-second-cluster.md)
+- 8e: [A new log file under an old name was not synced into its folder](bug-08e-unsynced-name.md)
+- 9: [Two copies of one input disagreed](bug-09-copies-that-disagree.md)
+- 10: [New writes hid a loss, and cached queries went on counting the lost rows](bug-10-lost-numbers-used-again.md)
+- 11: [A field that the metadata forgot read as garbage when it was added again](bug-11-forgotten-field.md)
+- 12: [Parts of a request were dropped in silence](bug-12-request-parts-dropped.md)
+- 13: [SQL that differed from PostgreSQL in silence](bug-13-sql-differs-from-postgres.md)
+- 14: [Guarded subqueries failed for rows that never reached them](bug-14-guarded-subqueries.md)
+- 15a: [Two accepted losses of the metadata gave the same cut ids](bug-15a-two-losses-of-metadata.md)
+- 15b: [A suspended machine's cuts and lease did not age](bug-15b-suspended-machine.md)
+- 15c: [`refresh=wait_for` gave up in silence](bug-15c-refresh-gives-up-in-silence.md)
+- 16: [A client with no password ended a secured node](bug-16-strangers-requests.md)
+- 17: [A deleted user, or an old password, kept its rights in a request that it had begun](bug-17-held-requests.md)
+- 18: [A deleted user read and wrote on a cut-off node, with no time limit](bug-18-users-on-a-cut-off-node.md)
+- 19: [Strangers stalled cuts, and could hold every connection](bug-19-strangers-connections.md)
+- 20: [Values that were chosen to collide stopped writes and queries](bug-20-colliding-values.md)
+- 21: [Small leaks of a secured cluster](bug-21-small-leaks.md)
+- 22: [A few legal documents ended every node, and again at every start](bug-22-wide-documents-end-every-start.md)
+- 23: [The warm-up repeated fatal and runaway queries](bug-23-warm-up-repeats-harm.md)
+- 24: [Regular expressions were compiled outside the memory pool](bug-24-regex-memory.md)
+- 25: [Statements that had timed out kept their cores](bug-25-expressions-cannot-be-stopped.md)
+- 26: [Planning could not be stopped, and two statements blocked it for a node](bug-26-planning-cannot-be-stopped.md)
+- 27: [Ordinary writes ended nodes](bug-27-ordinary-writes-end-nodes.md)
+- 28: [A few hundred idle cursors ended a node](bug-28-idle-cursors.md)
+- 29: [One statement ended its coordinator](bug-29-copies-of-a-statement.md)
+- 30: [What a connection kept was charged to nothing](bug-30-what-a-connection-keeps.md)
+- 31: [A memtable counted its index of terms again at every write](bug-31-memtable-counted-its-index-again.md)
+- 32: [Some memory is still charged to nothing](bug-32-memory-charged-to-nothing.md)
+- 33: [One node's death during a move left a group with no leader](bug-33-one-death-during-a-move.md)
+- 34: [Removing a voter cost the metadata its majority](bug-34-metadata-loses-its-majority.md)
+- 35: [A refused twin left the real node unreachable](bug-35-twin-steals-address.md)
+- 36: [A group could not change its voters again in that term](bug-36-voters-never-change-again.md)
+- 37: [Accepting the metadata's loss could half succeed](bug-37-metadata-loss-half-accepted.md)
+- 38: [Voters that all restarted at new addresses never elected a leader](bug-38-new-addresses.md)
+- 41: [A slow node with a shard that has no replicas stopped every index's cuts](bug-41-slow-lone-shard.md)
+- 47: [A dead node's slow name stalled the others](bug-47-slow-name-lookup.md)
+- 48: [Supported requests failed](bug-48-supported-requests-fail.md)
+- 49: [1,000 processes never opened an index of 480 groups](bug-49-large-index-never-opened.md)
+- 50: [Failures that the journal admitted, and nobody had staged](bug-50-admitted-limits.md)
+- 51: [A test of the metadata's blob failed now and then](bug-51-test-of-the-metadata-blob.md)
+- 52: [A report failed a replica whose Ratis was closing itself](bug-52-report-while-ratis-closes.md)
+- 52: [Tests that raced with a busy machine](bug-52-tests-that-race.md)
+- 53: [CI checked less than it seemed to](bug-53-ci-checked-less.md)
+- 57: [A node forgot its way round a broken link](bug-57-way-round-forgotten.md)
+- 58: [Waiting for a refresh skipped the nodes below a relay that had just died](bug-58-refresh-skips-a-dead-relays-nodes.md)
+- 59: [Near capacity, a returning node gets other nodes' queries refused](bug-59-returning-node-near-capacity.md)
+- new: [Metadata that had lost entries made nodes delete the only copies](bug-new-forgotten-replicas.md)
+- new: [A former voter could become a second leader](bug-new-former-voter-elected.md)
+- new: [A growing cluster forgot an index that had three replicas](bug-new-metadata-on-one-disk.md)
+- new: [A new index held up every cut](bug-new-new-index-holds-up-cuts.md)
+- new: [An object that was joined to text gave its number](bug-new-object-names-in-text.md)
+- new: [Many reads of one wide document ended nodes](bug-new-reads-of-a-wide-document.md)
+- new: [A leader's rotten file destroyed its follower's sound state](bug-new-rotten-snapshot.md)
+- new: [Nodes were slow to find the metadata's next leader](bug-new-silent-metadata-leader.md)
+- new: [A client that read steadily lost its reply](bug-new-steady-reader-dropped.md)
+- new: [A join on many keys ended its node](bug-new-wide-self-join.md)

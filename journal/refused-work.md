@@ -1,6 +1,6 @@
 # The refused work
 
-The last round's final work did not pass CI. Its last commit is 2b570f3, on f5f98ea, and it can be taken up from there. It is mostly features and speed work, some 25,000 lines, and
+The work that followed f5f98ea did not pass CI, for [one test](bug-51-test-of-the-metadata-blob.md). Its own commits were not kept, so it is one commit, 2b570f3, and can be taken up from there. It is mostly features and speed work, some 25,000 lines, and
 those stay out. But its journal also records bugs that f5f98ea has. This is what became of each. Bugs in its own features (splits, aliases, roles, keys as numbers, upgrades, new joins) are not listed.
 
 ## Brought over
