@@ -1,6 +1,7 @@
 package io.cutline.view;
 
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.wire.Codec;
 import io.cutline.core.wire.WireOut;
@@ -18,11 +19,33 @@ import java.util.function.UnaryOperator;
 
 /** A query whose plan has constants in place of its parameters and of {@code now()}. */
 record BoundQuery(Engine.Query query) {
-    /** Empty if its plan is of a kind whose answer cannot be kept. */
+    private static final long MOST_KEY_BYTES = 8 << 20;
+
+    /** Empty if its plan is of a kind whose answer cannot be kept, or would make too long a key. */
     static Optional<BoundQuery> of(Engine.Query query) {
         Binding binding = new Binding(query.params(), TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()));
-        Plan plan = bind(query.plan(), binding);
-        return MaterializedView.supports(plan) ? Optional.of(new BoundQuery(with(query, plan))) : Optional.empty();
+        KeySize size = new KeySize();
+        Plan plan = bind(query.plan(), expr -> size.add(binding.bind(expr)));
+        return size.fits() && MaterializedView.supports(plan)
+                ? Optional.of(new BoundQuery(with(query, plan)))
+                : Optional.empty();
+    }
+
+    /** About how long the key would be. A plan shares a constant among its uses, but a key writes out each. */
+    private static final class KeySize {
+        private long bytes;
+
+        Expr add(Expr expr) {
+            bytes += Long.BYTES + (expr instanceof Expr.Literal literal ? ObjectVector.widthOf(literal.value()) : 0);
+            if (fits() && expr instanceof Expr.Call call) {
+                call.args().forEach(this::add);
+            }
+            return expr;
+        }
+
+        boolean fits() {
+            return bytes <= MOST_KEY_BYTES;
+        }
     }
 
     /** Cheaper than the key, but it means nothing on another node. */
@@ -49,16 +72,15 @@ record BoundQuery(Engine.Query query) {
         return new Engine.Query(plan, List.of(), query.indices(), query.cut(), false, query.dynamicFilterMode());
     }
 
-    private static Plan bind(Plan plan, Binding binding) {
+    private static Plan bind(Plan plan, UnaryOperator<Expr> binding) {
         UnaryOperator<Plan> below = input -> bind(input, binding);
-        UnaryOperator<List<Expr>> each =
-                exprs -> exprs.stream().map(binding::bind).toList();
+        UnaryOperator<List<Expr>> each = exprs -> exprs.stream().map(binding).toList();
         return switch (plan) {
             case Plan.Scan scan ->
-                new Plan.Scan(scan.index(), scan.columns(), binding.bind(scan.filter()), scan.output());
+                new Plan.Scan(scan.index(), scan.columns(), binding.apply(scan.filter()), scan.output());
             case Plan.Values values ->
                 new Plan.Values(values.types(), values.rows().stream().map(each).toList());
-            case Plan.Filter filter -> new Plan.Filter(below.apply(filter.input()), binding.bind(filter.condition()));
+            case Plan.Filter filter -> new Plan.Filter(below.apply(filter.input()), binding.apply(filter.condition()));
             case Plan.Project project -> new Plan.Project(below.apply(project.input()), each.apply(project.columns()));
             case Plan.Join join ->
                 new Plan.Join(
@@ -66,15 +88,15 @@ record BoundQuery(Engine.Query query) {
                         below.apply(join.left()),
                         below.apply(join.right()),
                         join.keys(),
-                        binding.bind(join.residual()));
+                        binding.apply(join.residual()));
             case Plan.Aggregate aggregate ->
                 new Plan.Aggregate(below.apply(aggregate.input()), aggregate.groupBy(), aggregate.calls());
             case Plan.Sort sort ->
                 new Plan.Sort(
                         below.apply(sort.input()),
                         sort.keys(),
-                        binding.bind(sort.offset()),
-                        binding.bind(sort.limit()));
+                        binding.apply(sort.offset()),
+                        binding.apply(sort.limit()));
             case Plan.UnionAll union ->
                 new Plan.UnionAll(union.inputs().stream().map(below).toList());
             // No answer is kept of any other kind, so it need not be bound.
