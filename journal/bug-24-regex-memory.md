@@ -16,3 +16,6 @@ it now follows the nesting. The limit on that size is unchanged.
 **Attacked.** Someone who had not written the fix ended a node with one pattern of 36 characters, which the old estimate would have refused. The new estimate took `[!-[:alpha:]` for the start of a
 longer class, where RE2 reads a range and ends the class, and so it missed the repetitions that followed. It now reads ranges as RE2 does. `RegexMemoryTest.noClassHidesARepetition` fails
 without that. Of 173,000 random valid patterns, five had compiled to over twice their estimate, and now none does. Patterns with hundreds of groups did no harm.
+
+A further attack ended a node with `[!-\s((a{1000}){1000}){1000}]`, which f5f98ea refuses. The estimate read the pattern as written, but RE2 gets it with `\s` respelled, which ends that class sooner.
+The estimate now reads what RE2 gets. Three new cases of the same test fail without that. Of 131,000 random valid patterns with such escapes, none then compiled to much over twice its estimate.

@@ -37,7 +37,7 @@ public final class Regex {
 
     /** It must end where RE2 ends it. There a {@code [} that ends a range begins no named class. */
     private static final String CLASS =
-            "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])" + RANGE_END + ")*\\]";
+            "\\[\\^?(?:\\]" + RANGE_END + ")?(?:\\[:\\^?[a-z]+:\\]|\\\\[dDsSwW]|(?:\\\\.|[^\\]])" + RANGE_END + ")*\\]";
 
     /** A count, whose upper bound is the group; or an escape, a class or a character. */
     private static final Pattern ITEM =
@@ -120,7 +120,7 @@ public final class Regex {
         return result.toString();
     }
 
-    /** About how many instructions the pattern compiles to. */
+    /** About how many instructions the pattern compiles to. It is read as respelled, which can move the end of a class. */
     private static long size(String pattern) {
         if (pattern.length() > MAX_LENGTH) {
             throw tooLarge();
@@ -130,7 +130,7 @@ public final class Regex {
         Deque<Long> enclosing = new ArrayDeque<>();
         long size = 0;
         long lastItem = 0;
-        for (var item = ITEM.matcher(pattern); item.find(); ) {
+        for (var item = ITEM.matcher(respelled(pattern)); item.find(); ) {
             if (item.group(1) != null) {
                 long times = Math.clamp((long) Double.parseDouble(item.group(1)), 1, MAX_WRITTEN_OUT);
                 // Each copy may be optional, which takes an instruction of its own.
