@@ -24,5 +24,10 @@ was 11 (`repro/old_disks_serve_an_earlier_cut.py`). By reading, a held cut could
 recovery election that it lived through. A learner tells those by its voters' new nonces. No replica serves an epoch that has lost writes. The tests are `CutServiceTest.aReplicaThatHasStarted…`, `aNodeThatNeverStopped…` and
 `LearnersTest.aReplicaThatLivedThrough…`. It costs availability: after a recovery election, an index answers again only with its next cut.
 
+A further attack found that this cost is larger for an index with two copies. If one node returns and cannot open one of its groups, the other groups hold recovery elections, and no new cut can come.
+The copies that never stopped then refuse held cuts and stale reads, which f5f98ea serves (`repro/held_cut_lost_when_second_copy_half_returns.py`). That is not fixed: excusing the survivor of two voters
+would, by reading, also excuse a woken predecessor. Five plain pauses, kills and restarts in turn failed no query and lost no held cut, with two copies or three. The script of the old disks stalled where it had taken away three of the
+metadata's five voters, and the cluster was well once the paused ones went on. It now avoids those layouts, and both its forms still show the wrong answer without the fix.
+
 **What is left.** A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
 before the assembler hears the group. The term in which a folder of an older build was last written is not covered.

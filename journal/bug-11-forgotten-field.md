@@ -21,3 +21,5 @@ though the mapping does not show it.
 
 **Attacked.** Old disks make the metadata forget a field with no accepted loss, and it could then be added with another type. Every change of a mapping now asks the groups first
 (`RecoveryTest.aFieldThatOldDisks…`). So it needs a leader of this build in each of the index's groups, and without one changes nothing.
+
+A further attack added a field to an index with three copies during each of five pauses, kills and restarts of one node. The slowest took 3.2 s.

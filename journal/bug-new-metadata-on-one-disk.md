@@ -12,3 +12,5 @@ had an old disk. Health was green, and the index was gone (`repro/growing_cluste
 **The cost.** Replicas begin to move only when the metadata has grown. If a new voter cannot open its replica, none moves, and creating an index fails with 503 after 30 s, until that node is mended, stopped or drained.
 
 **What is left.** Fields and users that are changed in that time are on one disk, like everything in a cluster of one.
+
+**Attacked.** Someone else killed, and in another run paused, one of two new nodes while the metadata still had one voter. An index was created within 4 s, and a field was added.

@@ -1,21 +1,22 @@
 """An answer is exact at its cut, or an error (promise 1). Two voters of a group return with old disks, and the replicas that would have shown that were
 paused and lack the last writes. New writes then take the lost ones' numbers. The metadata has no leader just then, so no assembler notices, and a replica that
 never restarted answers at the last cut with rows that are not in it. That replica is the third voter, or with the argument `learner`, a learner."""
-import sys
+import glob, sys
 from lib import *
 
 learner = sys.argv[1:] == ["learner"]
 with Cluster(6 + learner, "300m", "-Dcutline.cores=1 -Dcutline.keep_recent_queries=0s") as c:
     c.green()
+    meta = {n for n, node in enumerate(c.nodes) if glob.glob(f"{node['data']}/groups/*")}     # with three of these five away, no old disk would open
     for t in (f"t{i}" for i in range(12)):
         c.create(t, 1, {"v": "long"}, replicas=2 + learner)
         hosts = {int(row["node"][1:]): row for row in c.call(0, "GET", "/_cat/shards?format=json")[1] if row["index"] == t}
         voters = sorted(n for n in hosts if hosts[n]["learner"] == "false")
         spare = sorted({0, 1, 2} - set(hosts))[:2]
-        if len(spare) == 2: break
+        if len(spare) == 2 and len(meta & set(hosts)) <= 2: break
     else: print("could not stage: no group lies beside the metadata's voters"); sys.exit(2)
     old, asker = voters[-2:], min(set(range(len(c.nodes))) - set(hosts) - set(spare)); paused = [n for n in hosts if n not in old]
-    say("old disks:", old, "paused:", paused)
+    say("old disks:", old, "paused:", paused, "the metadata's voters:", sorted(meta))
     def write(n, ids, v):
         while (r := c.bulk(n, t, [(i, {"v": v}) for i in ids], 25))[0] != 200 or r[1]["errors"]: time.sleep(.1)
     write(asker, ["kept"], 1); c.green(asker); time.sleep(1)
