@@ -13,6 +13,10 @@
 
 `OlderBuildTest` now also opens the folders of f5f98ea, built from the history, after two of its three nodes were killed.
 
+Two more faults of the tests came up on the way. A reproduction killed its nodes by pid alone, though a dead node's pid may have passed to another process. That may be what killed four nodes of
+another run, and it now looks at the command line too. And the check's `stale-wiped-down` let an index be created after the old disk was copied. Such an index loses two replicas, which is beyond promise 5, and since
+[bug 8a](bug-08a-two-lost-disks.md) it rightly stays red, so the story now holds creations back for that while.
+
 **Cost.** CI takes some minutes longer.
 
 **Attacked.** Someone else read each change, and found none weaker. The six planted bugs were all caught in each of two runs on a very busy machine, which took 12 minutes each.
