@@ -94,6 +94,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 
 - [What deletes data](what-deletes-data.md)
 - [The refused work](refused-work.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 - 1: [Full disks lost acknowledged writes](bug-01-full-disks.md)
 - 2: [A replaced node that wakes voted beside its replacement](bug-02-woken-predecessor.md)
 - 3: [Accepting a loss deleted replicas that were still opening](bug-03-override-deletes-intact-replicas.md)
