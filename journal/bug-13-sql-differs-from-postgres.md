@@ -28,10 +28,18 @@ and two methods of `TimeZonesTest`, "tables" in `HostileInputTest.largeButFair`,
 refused. `(… ORDER BY a) ORDER BY b` and `(… LIMIT 2) LIMIT 1` are errors, as in PostgreSQL. Some invalid times get 0A000 and not
 22007. Speed was not measured. No stored format and no message between nodes changed.
 
-**Left.** A plan may be 300 levels deep and a chain of `JOIN`s 250, so more tables than that still get 54001. Some text that PostgreSQL rejects is taken in its plain meaning. Some that it takes gets another error than 0A000: scraps
-such as `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM`, and settings that are unknown here (42704). `rare_sql_differences.py` shows eight such cases, and is expected to fail.
+**The rare cases, later.** `rare_sql_differences.py` showed eight more, and passes now.
+- A `regclass` printed as a number inside `CASE`, `coalesce`, `greatest`, `least` and `VALUES`. It is a name there, and a choice between one and another type gets 0A000.
+- `SET search_path = "Public"` was taken for `public`, and `'a, public'` for two schemas. `SHOW` keeps the quotes now.
+- A repeated anchor (`^*`), `interval '1day2hours'` and arithmetic on a cast to `oid` were answered. They are errors.
+- `interval 'd1'`, hexadecimal doubles, a keyword function in `FROM` and PostgreSQL's other settings got an error that blamed the statement. They get 0A000.
+
+The last cases of `catalog.sql`, `numbers.sql`, `text.sql` and `times.sql` failed before. `SessionTest` has the settings.
+
+**Left.** A plan may be 300 levels deep and a chain of `JOIN`s 250, so more tables than that still get 54001. There is no type `oid`, so the catalog's oids can be added, which PostgreSQL rejects. The cases were found by
+comparing, and there may be more of their kind.
 
 **Attacked.** Someone who had not written the fixes sent 85 more statements to both systems, and found no new wrong rows. Casts to `name` and `oid` neither
 shortened nor wrapped, in silence. They now get 0A000 for a value that does not fit, also for an index's name of over 63 bytes; the last cases of `types.sql` show it, and its
 `unsupported` ones failed before. The usual ways to set a path with `public` work. `SET search_path = pg_catalog` is refused. That stops neither `pg_dump`, which needs `set_config`, nor
-`postgres_fdw`, which needs `DECLARE`, since both of those are refused anyway; neither program was run. `SHOW search_path` drops the quotes of a path that was set.
+`postgres_fdw`, which needs `DECLARE`, since both of those are refused anyway; neither program was run.

@@ -24,14 +24,18 @@ enters a scan below a semi join, an anti join or a join with a `DISTINCT`. A joi
 joins, as one with a division never was. Only one extreme was timed: a `WHERE` of 250 uncorrelated subqueries that divide took 12 s over three rows, and
 0.2 s before; with 90 it took 0.7 s, and 0.35 s before. No format or protocol changed.
 
-**Left.** The outcome is an error, never other rows. `repro/subqueries_that_still_fail.py` shows the second and the third, and is expected to fail. It also shows that 90 of
-`NOT IN` in one `WHERE` get 54001, as they did before. The first and the last come from reading, and a few tries did not stage them.
+**Two more, later.** A guard that came after 50 other subqueries did not hold. Only subqueries that can fail count towards those 50 now. And 90 of `NOT IN` in one `WHERE` got 54001, since each took four
+levels of the plan. Among more than 60 subqueries it takes one, as a join that compares every pair of rows, which is slow on large tables. `aGuardHoldsAfterManySubqueriesThatCannotFail` and
+`notInCountsAsOneSubquery` failed before.
+
+**Left.** The outcome is an error, never other rows. `repro/subqueries_that_still_fail.py` shows the second and the third, and is expected to fail. To mend the second, the query would have to run for other
+rows in each use, and its uses could then disagree, which is worse. The first and the last come from reading, and a few tries did not stage them.
 
 - Once any row reaches a subquery, the parts of it that read no outer value run on all their rows. That includes the inner side of an
   equality, as in `w.id = t.id AND w.s::int = t.n`.
 - A `WITH` query that [must be run once](bug-09-copies-that-disagree.md), reads an outer row and is used twice may run for all those rows, even if it is
   used only under a guard.
-- In one `WHERE`, only the first 50 conditions that hold subqueries guard those after them. With no bound, a chain of 250 overflowed the
+- In one `WHERE`, only the first 50 subqueries that can fail are guarded by all the conditions before them. With no bound, a chain of 250 overflowed the
   engine's stack, which `aLongChainOfGuardsFitsOnTheStack` now checks.
 - Overflow is guarded only in a join's keys and conditions.
 

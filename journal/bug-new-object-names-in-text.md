@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What is left.** The cast must be the operand itself. One inside a `CASE` or a `coalesce` is still a number.
+A cast inside a `CASE` or a `coalesce` was mended later, with [bug 13](bug-13-sql-differs-from-postgres.md).

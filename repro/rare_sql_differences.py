@@ -1,5 +1,5 @@
-"""Results follow PostgreSQL 15, and what is not supported gets 0A000. These rare statements are answered where PostgreSQL rejects them,
-or get an error that blames them where it answers. The expected values were taken from PostgreSQL 15."""
+"""Results follow PostgreSQL 15, and what is not supported gets 0A000. These rare statements were answered where PostgreSQL rejects them,
+or got an error that blamed them where it answers. The expected values were taken from PostgreSQL 15."""
 import sys
 from lib import *
 

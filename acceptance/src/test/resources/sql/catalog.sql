@@ -30,3 +30,11 @@ unsupported SELECT (array_agg(polname))[1] FROM pg_policy
 unsupported SELECT relname, current_schemas(true) FROM pg_class
 unsupported SELECT row_number() OVER (ORDER BY relkind) FROM pg_class
 unsupported SELECT * FROM pg_catalog.pg_proc
+-- An object stays one through a choice, and has no arithmetic.
+SELECT (CASE WHEN true THEN 20::regtype END)::text, coalesce(NULL, 23::regtype, 20::regtype) || '', nullif(20::regtype, 23::regtype)::text, concat(greatest(20::regtype, 23::regtype))
+SELECT t::text FROM (VALUES (20::regtype), (23::regtype)) AS v (t)
+SELECT t::text FROM (SELECT CASE WHEN false THEN 20::regtype ELSE 25::regtype END AS t) AS v
+unsupported SELECT coalesce(20::regtype, 23)::text
+error SELECT 1::oid - 2::oid
+error SELECT 20::regtype + 1
+unsupported SELECT 1 FROM current_date

@@ -33,3 +33,5 @@ SELECT id FROM makers WHERE rating < 0 OR rating IN (4.5, '-0')
 SELECT id FROM makers WHERE rating < 'NaN'
 SELECT id, qty BETWEEN 1 AND 7, qty NOT BETWEEN part AND 7, qty BETWEEN SYMMETRIC 7 AND 1 FROM sales
 SELECT id FROM sales WHERE qty > ?{double 2.5} AND price < ?{numeric 99.99} AND part IN (?{int 1}, ?{any 2})
+unsupported SELECT '0x10'::float8
+error SELECT '0xg'::float8

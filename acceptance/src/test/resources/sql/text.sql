@@ -41,3 +41,8 @@ SELECT id FROM makers WHERE match(country, 'de fr') AND match(lower(about), 'Wir
 SELECT '2024' ~ '^[0-9]{04}$', 'aa' ~ '^a{00,010}$', 'a{01}' ~ '^a\{01}$', '' ~ '^a{0}$', '0' ~ '[{01}]'
 SELECT n, p, chr(n) ~ p, chr(n) ~* p FROM (VALUES (11), (32), (75), (92), (115), (133), (383), (8490)) c(n), (VALUES ('\s'), ('\S'), ('[\s]'), ('[^\sk]'), ('[x\S]'), ('[\\s]'), ('k'), ('[a-z]'), ('\W'), ('[[:cntrl:]]'), ('[:cntrl:]')) v(p)
 unsupported SELECT 'a' ~ '[^\s'
+
+-- An anchor cannot be repeated
+SELECT 'a*' ~ '[^*]', 'a*' ~ '[$*]', '^^' ~ '\^*', 'a' ~ '(^)a', '{' ~ '^{'
+unsupported SELECT 'a' ~ '^*'
+unsupported SELECT 'a' ~ 'a${2}'

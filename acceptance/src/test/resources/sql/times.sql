@@ -44,3 +44,10 @@ unsupported SELECT '01/05/2024'::date
 unsupported SELECT '2024-01-05 Friday'::date
 unsupported SELECT timestamptz '2024-01-01 12:00 AFT'
 unsupported SELECT at AT TIME ZONE 'MSK' FROM sales
+
+-- Only a short unit may touch the next field
+SELECT interval '1d2h3m4s', interval '1y2mon3d', interval '1dec2y', interval '1d+2h', interval '1-2+3:00'
+unsupported SELECT interval 'd1'
+unsupported SELECT interval '1 day hour'
+error SELECT interval '1day2hours'
+error SELECT interval '1 day+2 hours'

@@ -3,6 +3,7 @@ package io.cutline.acceptance.sql;
 import io.cutline.acceptance.sql.Comparison.Verdict;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -111,13 +112,37 @@ class GuardedSubqueriesTest {
 
     @Test
     void aLongChainOfGuardsFitsOnTheStack(Twins twins) throws SQLException {
-        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
-        String chain = IntStream.range(0, 250)
-                .mapToObj(i -> "id > (SELECT min(" + -i + " / v) FROM u)")
-                .collect(Collectors.joining(" AND "));
+        givesTheSameRows(twins, chain(250, i -> "id > (SELECT min(" + -i + " / v) FROM u)"));
+    }
 
-        new Report("a chain of guards", twins.compare(List.of(Query.of("SELECT id FROM t WHERE " + chain))))
-                .expect(Verdict.SAME_ROWS, 1);
+    @Test
+    void aGuardHoldsAfterManySubqueriesThatCannotFail(Twins twins) throws SQLException {
+        String guarded = " AND n IN (SELECT 1) AND id >= (SELECT min(u.v / t.n) - 1 FROM u)";
+        givesTheSameRows(twins, chain(100, i -> "id + " + i + " > (SELECT min(v) - 9 FROM u)") + guarded);
+    }
+
+    @Test
+    void notInCountsAsOneSubquery(Twins twins) throws SQLException {
+        String many = chain(200, i -> "id NOT IN (SELECT v + " + i + " FROM u)");
+        givesTheSameRows(
+                twins,
+                many,
+                many + " AND nullif(id, 0) NOT IN (SELECT v FROM u)",
+                many + " AND nullif(id, 0) NOT IN (SELECT v FROM u WHERE v < 0)",
+                many + " AND id NOT IN (SELECT nullif(v, 2) FROM u WHERE u.id = t.id)",
+                many + " AND (id, n + 1) NOT IN (SELECT id, nullif(v, 2) FROM u)");
+    }
+
+    private static String chain(int length, IntFunction<String> condition) {
+        return IntStream.range(0, length).mapToObj(condition).collect(Collectors.joining(" AND "));
+    }
+
+    private static void givesTheSameRows(Twins twins, String... conditions) throws SQLException {
+        twins.load(Fixture.tables(twins.postgres(), TABLES), Layout.ORDINARY);
+        List<Query> queries = Stream.of(conditions)
+                .map(where -> Query.of("SELECT id FROM t WHERE " + where))
+                .toList();
+        new Report("a chain of subqueries", twins.compare(queries)).expect(Verdict.SAME_ROWS, queries.size());
     }
 
     private static Stream<String> statements(String guard, List<String> risks) {

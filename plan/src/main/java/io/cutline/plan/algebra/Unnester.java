@@ -23,6 +23,9 @@ public final class Unnester {
     /** A subquery's outer rows hold those that guard it, and the engine runs such a chain on its stack. */
     private static final int MOST_GUARDING_CONJUNCTS = 50;
 
+    /** NOT IN takes four operators if it is to be fast. With more subqueries than this, the plan would be too deep for that. */
+    private static final int MOST_WITH_FAST_NOT_IN = 60;
+
     /** The values of a subquery, which are right for the rows that pass the guards. A scalar one has one for each column. */
     private record Joined(Subquery subquery, Guards guards, List<Expr> values) {}
 
@@ -38,6 +41,9 @@ public final class Unnester {
     /** What the earlier conditions of an AND have left, if there are any. No other row may make a subquery fail. */
     private Optional<Node> passed = Optional.empty();
 
+    /** Whether the condition at hand has read {@link #passed}. */
+    private boolean readPassed;
+
     public Unnester(Workspace workspace, Node rows) {
         this.workspace = workspace;
         this.base = rows;
@@ -50,11 +56,14 @@ public final class Unnester {
         List<Expr> plain = Lists.filter(conjuncts, conjunct -> !workspace.hasSubquery(conjunct));
         Unnester unnester = new Unnester(workspace, rows.where(plain));
         List<Expr> nested = Lists.filter(conjuncts, workspace::hasSubquery);
+        int guarded = 0;
         for (int i = 0; i < nested.size(); i++) {
-            if (i + plain.size() > 0 && i <= MOST_GUARDING_CONJUNCTS) {
+            if (i + plain.size() > 0 && guarded < MOST_GUARDING_CONJUNCTS) {
                 unnester.passed = Optional.of(unnester.node);
             }
-            unnester.keepIf(nested.get(i), true);
+            unnester.readPassed = false;
+            unnester.keepIf(nested.get(i), true, nested.size() > MOST_WITH_FAST_NOT_IN);
+            guarded += unnester.readPassed ? 1 : 0;
         }
         return unnester.node;
     }
@@ -143,9 +152,9 @@ public final class Unnester {
         return Exprs.not(Exprs.compare(Op.NOT_DISTINCT, condition, truth));
     }
 
-    private void keepIf(Expr condition, boolean wanted) {
+    private void keepIf(Expr condition, boolean wanted, boolean crowded) {
         if (condition instanceof Expr.Call call && call.op() == Op.NOT) {
-            keepIf(call.arg(0), !wanted);
+            keepIf(call.arg(0), !wanted, crowded);
             return;
         }
         Kind kind = wanted ? Kind.SEMI : Kind.ANTI;
@@ -155,10 +164,15 @@ public final class Unnester {
             case Subquery.Any nested -> {
                 Subquery.Any any = nested.map(this::value);
                 Opened rows = open(gated(any.rows()));
-                node = rows.and(any.comparisons()).joinedTo(kind, node);
-                if (!wanted) {
-                    // NOT IN also drops a row that matches nothing but might match a NULL.
-                    keepIf(mightMatch(rows, any), false);
+                // NOT IN also drops a row that matches nothing but might match a NULL.
+                if (wanted) {
+                    node = rows.and(any.comparisons()).joinedTo(kind, node);
+                } else if (crowded) {
+                    node = rows.and(List.of(isNot(Exprs.and(any.comparisons()), Expr.FALSE)))
+                            .joinedTo(kind, node);
+                } else {
+                    node = rows.and(any.comparisons()).joinedTo(kind, node);
+                    keepIf(mightMatch(rows, any), false, false);
                 }
             }
             case null, default -> {
@@ -275,6 +289,7 @@ public final class Unnester {
         boolean baseWillDo = !gained.intersects(needed)
                 && applied.conditions().stream()
                         .noneMatch(guard -> Terms.reads(guard, gained) || Terms.isFragile(guard));
+        readPassed |= fragile;
         return baseWillDo ? passed.filter(_ -> fragile).orElse(base) : node;
     }
 

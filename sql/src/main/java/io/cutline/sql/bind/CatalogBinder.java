@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 /** Binds one statement's uses of the system catalog: its tables, its functions, and casts such as {@code regclass}. */
 final class CatalogBinder {
     static final Set<String> VIEW_SCHEMAS = Set.of("pg_catalog", "information_schema");
-    private static final Set<String> OBJECT_TYPES = Set.of("regclass", "regtype", "regnamespace");
 
     private final Binder binder;
     private final Function<String, Optional<BaseTables.Table>> source;
@@ -84,11 +83,6 @@ final class CatalogBinder {
             Scope scope = Scope.OUTERMOST.nest(new Names(fields, Map.of()), name);
             return within(at, () -> new TermBinder(binder, scope).bind(macro.body()));
         });
-    }
-
-    /** Whether values of this type are oids that are read and written as names. */
-    static boolean namesObjects(String type) {
-        return OBJECT_TYPES.contains(type);
     }
 
     Expr oidOf(Term.Cast cast, Expr operand) {

@@ -96,7 +96,7 @@ final class QueryBinder {
 
     private Output values(List<Term.Row> written, Scope scope) {
         TermBinder terms = new TermBinder(binder, scope.nest(Names.NONE, "VALUES"));
-        List<List<Expr>> rows = Lists.map(written, row -> Lists.map(row.items(), terms::bind));
+        List<List<Expr>> rows = Lists.map(written, row -> Lists.map(row.items(), terms::shown));
         List<List<Expr>> typed = Binder.at(written.getFirst().at(), () -> unify(rows, "VALUES"));
         List<Ref> columns = holding(workspace.fresh(typed.getFirst()), typed);
         List<String> names = IntStream.rangeClosed(1, columns.size())

@@ -17,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
@@ -27,6 +28,8 @@ final class TermBinder {
 
     private static final Map<String, String> OPPOSITES =
             Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+    private static final Set<String> ARITHMETIC = Set.of("+", "-", "*", "/", "%");
 
     private final Binder binder;
     private final Typing typing;
@@ -52,14 +55,14 @@ final class TermBinder {
     /** A term as a client sees it: an object's name, where expressions have its oid. */
     Expr shown(Term term) {
         Expr value = bind(term);
-        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type())
-                ? binder.catalog().nameOf(cast, value)
-                : value;
+        return ObjectTerms.castOf(term)
+                .map(cast -> binder.catalog().nameOf(cast, value))
+                .orElse(value);
     }
 
     /** A term that is about to become text. */
     private Expr named(Term term) {
-        return term instanceof Term.Cast cast && CatalogBinder.namesObjects(cast.type()) ? shown(term) : expr(term);
+        return ObjectTerms.castOf(term).isPresent() ? shown(term) : expr(term);
     }
 
     /** TRUE for an absent one. */
@@ -139,15 +142,15 @@ final class TermBinder {
     }
 
     private Expr cast(Term.Cast cast) {
-        if (CatalogBinder.namesObjects(cast.type())) {
+        if (ObjectTerms.namesObjects(cast.type())) {
             return binder.catalog().oidOf(cast, expr(cast.operand()));
         } else if (cast.type().equals("regproc")) {
             return binder.catalog()
                     .function("regprocin", List.of(expr(cast.operand())), cast.at())
                     .orElseThrow();
         }
-        boolean toName = cast.operand() instanceof Term.Cast && Typing.type(cast.type()) == Type.TEXT;
-        return typing.cast(toName ? shown(cast.operand()) : expr(cast.operand()), cast.type(), cast.modifiers());
+        Expr operand = Typing.type(cast.type()) == Type.TEXT ? named(cast.operand()) : expr(cast.operand());
+        return typing.cast(operand, cast.type(), cast.modifiers());
     }
 
     private static Expr collated(Expr text) {
@@ -197,6 +200,8 @@ final class TermBinder {
         boolean rows = left instanceof Term.Row && (right instanceof Term.Row || right instanceof Term.Scalar);
         if (symbol.equals("||")) {
             return typing.operator(symbol, named(left), named(right));
+        } else if (ARITHMETIC.contains(symbol) && (ObjectTerms.isOid(left) || ObjectTerms.isOid(right))) {
+            throw ErrorCode.UNDEFINED_FUNCTION.error("operator does not exist for an oid: ", symbol);
         } else if (!rows || !OPPOSITES.containsKey(symbol)) {
             return typing.operator(symbol, expr(left), expr(right));
         }

@@ -1,16 +1,13 @@
 package io.cutline.sql.catalog;
 
-import com.google.common.io.Resources;
 import io.cutline.core.cpu.Effort;
+import io.cutline.sql.Resource;
 import io.cutline.sql.parse.Lexer;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Term;
 import io.cutline.sql.parse.Token;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,12 +25,8 @@ public final class Definitions {
     private static final Map<String, List<Macro>> FUNCTIONS = new HashMap<>();
 
     static {
-        try {
-            String text = Resources.toString(Definitions.class.getResource("catalog.sql"), StandardCharsets.UTF_8);
-            Effort.unstoppable(() -> Lexer.statements(text).forEach(Definitions::define));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        String text = Resource.text(Definitions.class, "catalog.sql");
+        Effort.unstoppable(() -> Lexer.statements(text).forEach(Definitions::define));
     }
 
     private Definitions() {}

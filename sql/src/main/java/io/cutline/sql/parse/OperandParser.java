@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Parses what operators stand between: literals, names, calls, CASE and subqueries. */
 final class OperandParser {
     private static final int MAX_PARAMETERS = 65_535;
-    private static final Set<String> NEED_NO_PARENTHESES = Tokens.words("""
+    static final Set<String> NEED_NO_PARENTHESES = Tokens.words("""
             current_date current_time current_timestamp localtime localtimestamp current_catalog current_schema
             current_user current_role session_user user""");
     private static final Set<String> RESERVED_FUNCTIONS = Tokens.words("left right");

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Parses one statement. */
 public final class Parser {
@@ -104,7 +105,14 @@ public final class Parser {
             throw tokens.unexpected("\"TO\" or \"=\"");
         }
         boolean toDefault = tokens.accept("default") || (!needsEquals && tokens.accept("local"));
-        return new Assign(name, toDefault ? null : String.join(", ", tokens.list(this::settingValue)), local);
+        Supplier<String> item = name.equalsIgnoreCase("search_path") ? this::schemaName : this::settingValue;
+        return new Assign(name, toDefault ? null : String.join(", ", tokens.list(item)), local);
+    }
+
+    /** In quotes, unless it means the same without them. */
+    private String schemaName() {
+        String name = settingValue();
+        return name.matches("[a-z_][a-z0-9_]*+") ? name : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     /** The last field, if any is named, is the unit of a bare number. */

@@ -279,11 +279,12 @@ final class QueryParser {
         tokens.refuse("ROWS FROM", "rows", "from", "(");
         tokens.accept("only");
         int at = tokens.at();
-        List<String> name = new ArrayList<>(List.of(tokens.name()));
+        boolean isKeywordCall = tokens.peek().isIn(OperandParser.NEED_NO_PARENTHESES);
+        List<String> name = new ArrayList<>(List.of(isKeywordCall ? tokens.label() : tokens.name()));
         while (tokens.accept(".")) {
             name.add(tokens.label());
         }
-        if (tokens.sees("(")) {
+        if (isKeywordCall || tokens.sees("(")) {
             throw SqlException.unsupported("the table function " + name.getLast(), at);
         } else if (tokens.sees("-")) {
             throw tokens.unexpected("double quotes around an index's name that has a dash in it");

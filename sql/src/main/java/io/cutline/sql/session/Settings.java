@@ -6,6 +6,7 @@ import io.cutline.core.data.ObjectVector;
 import io.cutline.core.expr.value.Zone;
 import io.cutline.core.expr.value.Zones;
 import io.cutline.sql.CutReport;
+import io.cutline.sql.Resource;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -31,6 +33,10 @@ final class Settings {
                     + "|(lock|deadlock|idle_session|idle_in_transaction_session|transaction|tcp_user)_timeout"
                     + "|client_min_messages|bytea_output|row_security|plan_cache_mode|synchronous_commit|xmloption"
                     + "|synchronize_seqscans|check_function_bodies|escape_string_warning|geqo.*|effective_cache_size");
+
+    /** The names that PostgreSQL 15 has. To use one is no mistake of the client's. */
+    private static final Set<String> OF_POSTGRES =
+            Set.of(Resource.text(Settings.class, "postgres-settings.txt").split("\\s+"));
 
     /** Each by key, and each overriding the one before it. */
     private final Map<String, String> startup = new HashMap<>();
@@ -180,6 +186,8 @@ final class Settings {
     }
 
     private static CutlineException unknown(String name) {
-        return ErrorCode.UNDEFINED_SETTING.error("unrecognized configuration parameter \"", name, '"');
+        return OF_POSTGRES.contains(name.toLowerCase(Locale.ROOT))
+                ? ErrorCode.UNSUPPORTED.error("the configuration parameter \"", name, "\" is not supported")
+                : ErrorCode.UNDEFINED_SETTING.error("unrecognized configuration parameter \"", name, '"');
     }
 }

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 
 /** The values that settings take. Each method gives a value's canonical form, or fails and says what it expected. */
 final class Syntax {
+    private static final Pattern SCHEMA = Pattern.compile("(?:\"[^\"]*+\")++|[^,\\s]++");
     private static final Pattern DURATION = Pattern.compile(" *([0-9]{1,12}(?:\\.[0-9]{0,6})?) *+(d|h|min|s|ms|) *");
     private static final List<String> UNITS = List.of("d", "h", "min", "s", "ms", "");
     private static final long[] UNIT_MILLIS = {86_400_000, 3_600_000, 60_000, 1_000, 1, 1};
@@ -42,10 +43,10 @@ final class Syntax {
 
     /** Bare names are looked up in {@code public} and {@code pg_catalog}. A schema that does not exist adds nothing to that. */
     static String searchPath(String value) {
-        Predicate<String> lists =
-                schema -> Pattern.compile("(^|,)\\s*+((?i)" + schema + "|(?-i)\"" + schema + "\")\\s*+(,|$)")
-                        .matcher(value)
-                        .find();
+        Predicate<String> lists = schema -> SCHEMA.matcher(value)
+                .results()
+                .anyMatch(listed -> listed.group().equalsIgnoreCase(schema)
+                        || listed.group().equals('"' + schema + '"'));
         if (!lists.test("public") || lists.test("information_schema") || lists.test("cutline")) {
             throw ErrorCode.UNSUPPORTED.error(
                     "only a path with public, and without information_schema and cutline, is supported");

@@ -64,7 +64,14 @@ class SessionTest {
     void aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused() {
         run("SET search_path = nowhere, public, pg_catalog");
         run("RESET search_path");
-        for (String path : List.of("nowhere", "''", "republic", "information_schema, public", "cutline, public")) {
+        for (String path : List.of(
+                "nowhere",
+                "''",
+                "republic",
+                "information_schema, public",
+                "cutline, public",
+                "\"Public\"",
+                "'a, public, b'")) {
             fails("SET search_path = " + path, ErrorCode.UNSUPPORTED);
         }
     }
@@ -169,6 +176,12 @@ class SessionTest {
         fails("SET cutline.freshnes = latest", ErrorCode.UNDEFINED_SETTING);
         fails("SET cutline.freshness = soon", ErrorCode.BAD_REQUEST);
         fails("SET TIME ZONE 'Europe/Atlantis'", ErrorCode.BAD_REQUEST);
+    }
+
+    @Test
+    void aSettingThatOnlyPostgresHasIsUnsupported() {
+        fails("SHOW enable_seqscan", ErrorCode.UNSUPPORTED);
+        fails("SET array_nulls = off", ErrorCode.UNSUPPORTED);
     }
 
     @Test

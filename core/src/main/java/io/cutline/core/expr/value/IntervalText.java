@@ -21,19 +21,23 @@ final class IntervalText {
     /** Possessive, or a failure would try each way of splitting the digits of each field. */
     private static final String NUMBER = "(?:\\d++\\.?+\\d*+|\\.\\d++)";
 
-    /** A field ends at a blank, between a unit and a digit, or at a plus. So a date is not read as fields. */
+    /** A field ends at a blank, at a plus after a number, or at a digit or plus after a short unit. So a date is not read as fields. */
     private static final Pattern FIELD = Pattern.compile("""
             [\\s,]* (?<sign>[+-]?) \\s*
             (?: (?<hour>\\d+) : (?<minute>\\d{1,9}) (?: : (?<second>\\d{1,9}(?:\\.\\d*)?) )?
               | (?<year>\\d+) - (?<month>\\d{1,9})
               | (?<amount>NUMBER) (?: \\s*+ (?<unit>[a-z]++) | $
                   | (?<beforeClock>(?= (?:[\\s,]++[+-]?|\\+) (?: \\d++: | NUMBER \\s*+ h(?:ours?|rs?)?(?![a-z]) ) )) ) )
-            (?: $ | (?=[\\s,]) | (?<=[a-z])(?=\\d) | (?=\\+) )
+            (?: $ | (?=[\\s,]) | (?<![a-z])(?=\\+) | (?<=(?<![a-z])(?:[dhmsy]|mon|dec))(?=[\\d+]) )
             """.replace("NUMBER", NUMBER), Pattern.COMMENTS);
 
     /** Signs of the rarer forms that PostgreSQL reads: other ISO 8601, minutes with a fraction, a part left out, an early "ago". */
     private static final Pattern OTHER_FORM = Pattern.compile(
             "^P[-.\\dT]|(?<![:\\d])\\d++:\\d++\\.|\\d[-:](?!\\d)|(?i)\\bago\\b.*\\d|\\d[-:]\\d++ *+[a-z.:]");
+
+    private static final Pattern WORD = Pattern.compile("[a-z]++");
+
+    private static final Pattern LONE_WORD = Pattern.compile("(^|[a-z][\\s,]++)[a-z]");
 
     private static final Pattern ISO = Pattern.compile(
             "P(?=.)(?:#Y)?(?:#M)?(?:#W)?(?:#D)?(?:T(?:#H)?(?:#M)?(?:#S)?)?".replace("#", "(-?" + NUMBER + ")"));
@@ -103,7 +107,7 @@ final class IntervalText {
         int position = 0;
         do {
             if (!field.region(position, fields.length()).lookingAt()) {
-                throw OTHER_FORM.matcher(text).find()
+                throw OTHER_FORM.matcher(text).find() || hasUnitWithoutNumber(fields)
                         ? ErrorCode.UNSUPPORTED.error(
                                 "the interval '", text, "' is not valid, or its form is not supported")
                         : invalid();
@@ -111,6 +115,15 @@ final class IntervalText {
             addField(field);
             position = field.end();
         } while (position < fields.length());
+    }
+
+    /** PostgreSQL reads many scraps of that kind, such as {@code d1} and {@code 1 day hour}. */
+    private static boolean hasUnitWithoutNumber(String fields) {
+        return LONE_WORD.matcher(fields).find()
+                && WORD.matcher(fields)
+                        .results()
+                        .allMatch(word -> Unit.find(word.group()).isPresent())
+                && fields.chars().anyMatch(Character::isDigit);
     }
 
     private void addField(Matcher field) {

@@ -47,6 +47,8 @@ public final class Regex {
     private static final Pattern PIECE =
             Pattern.compile("\\{\\d+,?\\d*\\}|\\\\.|\\[:[a-z]+:\\]|(\\[\\^?\\]?)|.", Pattern.DOTALL);
 
+    private static final Pattern QUANTIFIER = Pattern.compile("[*+?]|\\{.+");
+
     /** What stands for each between brackets. */
     private static final Map<String, String> CLASSES =
             Map.of("\\s", "[:space:]", "\\S", "[:^space:]", "[:cntrl:]", "\\x80-\\x9f[:cntrl:]");
@@ -105,15 +107,20 @@ public final class Regex {
     private static String respelled(String pattern) {
         StringBuilder result = new StringBuilder();
         boolean inBrackets = false;
+        boolean afterAnchor = false;
         for (var pieces = PIECE.matcher(pattern); pieces.find(); ) {
             String piece = pieces.group();
             if (inBrackets) {
                 result.append(CLASSES.getOrDefault(piece, piece));
+            } else if (afterAnchor && QUANTIFIER.matches(piece)) {
+                // RE2 would repeat the anchor, which PostgreSQL rejects.
+                throw unsupported(pattern);
             } else if (piece.equalsIgnoreCase("\\s")) {
                 result.append('[').append(CLASSES.get(piece)).append(']');
             } else {
                 result.append(piece.startsWith("{") ? piece.replaceAll("\\b0+\\B", "") : piece);
             }
+            afterAnchor = !inBrackets && (piece.equals("^") || piece.equals("$"));
             boolean opens = pieces.group(1) != null;
             inBrackets = inBrackets ? !(piece.equals("]") || (opens && piece.endsWith("]"))) : opens;
         }

@@ -14,6 +14,7 @@ public final class TextFormat {
     private static final Pattern INTEGER = Pattern.compile("[+-]?\\d++");
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
     private static final Pattern NOT_FINITE = Pattern.compile("[+-]?(?:nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
+    private static final Pattern HEXADECIMAL = Pattern.compile("[+-]?0[xX]\\.?\\p{XDigit}");
     private static final String SPACE = " \t\n\r\f\u000B";
     /** Longer than any numeric. Reading digits takes quadratic time, so their count must be bounded first. */
     private static final int MAX_NUMERIC_LENGTH = 150_000;
@@ -128,7 +129,9 @@ public final class TextFormat {
             return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
         }
         Matcher decimal = DECIMAL.matcher(text);
-        if (!decimal.matches()) {
+        if (HEXADECIMAL.matcher(text).lookingAt()) {
+            throw ErrorCode.UNSUPPORTED.error("the hexadecimal number \"", text, "\" is not supported");
+        } else if (!decimal.matches()) {
             throw invalid(Type.DOUBLE, text);
         }
         double value = Double.parseDouble(text);
