@@ -1,9 +1,13 @@
 # Bug 50: failures that the journal admitted, and nobody had staged
 
-**It is open.** Four now have a script that is expected to fail.
+**It is partly open.** Four were given a script, which is expected to fail until it is fixed.
 
 **A replica that cannot write is never moved.** `replica_that_cannot_write_is_never_moved.py`. After 40 s, with `--rebuild-after 5s`, all three replicas of such a node were still on it, and health was yellow.
-Writes went on. [Placement](placement.md#known-limits) rebuilds the replicas of a node that is down, and this one is up. Drain it. A limit on the size of files stands in for the full disk.
+Writes went on. Placement rebuilt the replicas of a node that is down, and this one is up. A limit on the size of files stands in for the full disk.
+
+*This one is fixed.* Each poll of the metadata says for how long the node's [probe of its disk](bug-40-bad-disk.md) has hung, failed or found under 8 MB free. After `--rebuild-after`, the planner takes the node for one that is down and gone.
+So its replicas move in the usual way, the metadata's too, and only where the other voters are a majority. An only replica stays. `UnwritableDiskTest` fails without that, and the script now says `ok`.
+The poll has a new field, which an older build skips. The planner still knows nothing of free space, so a node that the moves have emptied is given replicas again. A replica that fails on a disk that passes the probe is not moved.
 
 **A query that has begun to stream fails if its own node is paused.** `paused_node_fails_streaming_query.py`. After pauses of 43 and 53 s, a cursor's next fetch gave 58000, "no longer has the cut".
 A paused node renews no lease, and only a query that has given no row can [start again](tail-latency.md).

@@ -87,7 +87,7 @@ again killed nodes in the middle of moves. It ended right at 151,000, with no re
 
 ## Known limits
 
-- A copy that keeps failing on a node that is up, as on a disk that stays full, is not moved elsewhere. Drain the node.
+- A copy that keeps failing on a node that is up is moved only if [the whole disk takes no write](bug-50-admitted-limits.md). Otherwise drain the node.
 - The time that a node has been away starts again when the metadata's leader changes.
 
 ## Hand-overs at bad moments

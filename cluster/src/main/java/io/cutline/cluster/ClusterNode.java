@@ -88,6 +88,7 @@ public final class ClusterNode implements AutoCloseable {
         shardStore = own(new LuceneShardStore(memory, System::nanoTime));
         Scheduler pings = own(new ThreadScheduler("pings"));
         health = new PeerHealth(transport, pings);
+        health.disk().watch(own(new ThreadScheduler("disk")), folder::probe);
         detours = new Detours(health.transport(), pings, health, () -> catalog().state());
         RaftHost raft =
                 own(new RatisHost(health.transport(), own(new ThreadScheduler("raft")), health, RaftSettings.DEFAULT));
@@ -97,7 +98,8 @@ public final class ClusterNode implements AutoCloseable {
                 self,
                 detours.withoutPings(),
                 scheduler,
-                () -> discovery.roster().map(Roster::group));
+                () -> discovery.roster().map(Roster::group),
+                health.disk()::unwritableFor);
         metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
         logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
         data = own(new DataService(

@@ -3,8 +3,11 @@ package io.cutline.cluster.disk;
 import io.cutline.cluster.raft.CheckedFile;
 import io.cutline.cluster.raft.CorruptReplicaException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * node, node.spare   the format, the node's name and its roster, twice
+ * node.probe         one byte, written over and over to time the disk
  * groups/UUID/       a replica of a group
  * damaged/UUID/      a replica that was set aside, until its successor has caught up
  * forgotten/UUID-N/  a replica that the metadata may have forgotten, until an operator deletes it
@@ -35,12 +39,16 @@ import org.slf4j.LoggerFactory;
 public final class DataFolder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
 
+    /** A log takes its room a megabyte at a time, and a shard's commit takes more. */
+    private static final long LEAST_FREE_BYTES = 8 << 20;
+
     record Identity(String node, Optional<Roster> roster) {}
 
     private final Path root;
     private final String node;
     private final Lock lock;
     private final List<Path> identityFiles;
+    private boolean closed;
 
     private DataFolder(Path root, String node, Lock lock) {
         this.root = root;
@@ -168,6 +176,22 @@ public final class DataFolder implements AutoCloseable {
         write(new Identity(node, Optional.of(roster)));
     }
 
+    /** Does in a small way what a log does, so it takes as long, and fails or hangs with it. The lock keeps it from a folder that was closed. */
+    public synchronized void probe() throws IOException {
+        if (closed) {
+            return;
+        }
+        try (FileChannel file =
+                FileChannel.open(root.resolve("node.probe"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.allocate(1));
+            file.force(false);
+        }
+        children(root);
+        if (root.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+            throw new IOException("the disk is full");
+        }
+    }
+
     /** The groups that have files here, in use or set aside. */
     public Set<UUID> groups() throws IOException {
         Set<UUID> groups = new TreeSet<>();
@@ -201,7 +225,8 @@ public final class DataFolder implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+        closed = true;
         IOUtils.closeWhileHandlingException(lock);
     }
 }

@@ -6,12 +6,14 @@ import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,9 +45,17 @@ public final class PeerHealth {
     /** The nodes on which the caller wants a second opinion. */
     record Ping(List<String> about) {}
 
-    /** {@code backlogs} has the peers to which the sender's writes queue for long. */
-    record Pong(Map<String, Spread> opinions, Map<String, Spread> backlogs) {
-        static final Pong NONE = new Pong(Map.of(), Map.of());
+    /**
+     * @param backlogs has the peers to which the sender's writes queue for long
+     * @param diskNanos how long a sync takes on the sender
+     * @param slowDisk whether that has been long for some time
+     */
+    record Pong(
+            Map<String, Spread> opinions,
+            Map<String, Spread> backlogs,
+            @Added(tag = 0, skippable = true) long diskNanos,
+            @Added(tag = 1, skippable = true) boolean slowDisk) {
+        static final Pong NONE = new Pong(Map.of(), Map.of(), 0, false);
     }
 
     private static final Rpc<Ping, Pong> PING = Rpc.of("peer.ping", Rpc.Lane.CONTROL, Ping.class, Pong.class);
@@ -65,6 +75,10 @@ public final class PeerHealth {
         final Map<String, Long> questions = new TreeMap<>();
 
         Pong lastPong = Pong.NONE;
+        /** Disks are compared as a pong arrives, since a stall that they share would leave an older figure behind. */
+        boolean hasMuchFasterDisk;
+
+        OptionalLong diskLaggedNanos = OptionalLong.empty();
         boolean sharesAGroup;
         long watchedNanos;
         long pingedInTick;
@@ -76,6 +90,7 @@ public final class PeerHealth {
 
     private final Transport transport;
     private final Scheduler scheduler;
+    private final OwnDisk disk;
     private final Map<String, Pinged> watched = new TreeMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private ClusterState listed = ClusterState.EMPTY;
@@ -87,6 +102,7 @@ public final class PeerHealth {
         this.transport = new ObservedTransport(
                 transport, scheduler, (node, sentNanos) -> peer(node).replied(sentNanos));
         this.scheduler = scheduler;
+        disk = new OwnDisk(scheduler);
         lostNanos = scheduler.nanoTime() - Peer.SETTLING.toNanos();
         transport.serve(Peer.PROBE, (_, empty) -> CompletableFuture.completedFuture(empty));
         transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
@@ -97,6 +113,10 @@ public final class PeerHealth {
     /** The transport that everybody should call through, so that each reply counts as a sign of life. */
     public Transport transport() {
         return transport;
+    }
+
+    public OwnDisk disk() {
+        return disk;
     }
 
     public Peer peer(String node) {
@@ -179,9 +199,26 @@ public final class PeerHealth {
         peer(leader).unwellFor(Peer.PROBATION.minus(Peer.SETTLING));
     }
 
+    /** The other voters behind whose disks this node's lags. Ask several times a second, as their figures come with later pings. */
+    public synchronized List<String> withMuchFasterDisks(Collection<String> voters) {
+        watchVoters(voters);
+        return voters.stream()
+                .filter(voter ->
+                        pinged(voter).filter(peer -> peer.hasMuchFasterDisk).isPresent())
+                .toList();
+    }
+
+    /** A disk that comes and goes would cost a failover each time, so it is on probation like a node that lagged. */
+    private boolean hasDiskLaggedLately(String node) {
+        return pinged(node).stream()
+                .flatMapToLong(peer -> peer.diskLaggedNanos.stream())
+                .anyMatch(nanos -> scheduler.nanoTime() - nanos < Peer.PROBATION.toNanos());
+    }
+
     /** Whether a leader may hand over to this voter, without the others taking the lead from it again. */
     public synchronized boolean isFitToLead(String heir, Collection<String> voters) {
         return peer(heir).hasBeenWellFor(Peer.SETTLING)
+                && !hasDiskLaggedLately(heir)
                 && others(voters, heir).allMatch(fellow -> spread(heir).keepsUpWith(spread(fellow)));
     }
 
@@ -265,7 +302,7 @@ public final class PeerHealth {
             watch(node);
             opinions.put(node, spread(node));
         }
-        return new Pong(opinions, backlogs);
+        return new Pong(opinions, backlogs, disk.delayNanos(), disk.isSlow());
     }
 
     private void tick() {
@@ -287,7 +324,7 @@ public final class PeerHealth {
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
                 || peer.trips.isInDoubt(now)
-                || (peer.sharesAGroup && peer.writeTrips.isInDoubt(now));
+                || (peer.sharesAGroup && (peer.writeTrips.isInDoubt(now) || disk.isSlow()));
         return Stream.concat(
                         longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
                         longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
@@ -312,6 +349,10 @@ public final class PeerHealth {
         return () -> transport.call(peer.name, PING, ping, TIMEOUT).whenComplete((pong, failure) -> {
             synchronized (this) {
                 peer.lastPong = failure == null ? pong : Pong.NONE;
+                peer.hasMuchFasterDisk = failure == null && disk.lagsBehind(pong.diskNanos());
+                if (peer.lastPong.slowDisk() && disk.outdoes(peer.lastPong.diskNanos())) {
+                    peer.diskLaggedNanos = OptionalLong.of(scheduler.nanoTime());
+                }
                 end(timed, failure == null);
             }
             if (failure != null) {

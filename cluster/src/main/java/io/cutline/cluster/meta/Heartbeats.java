@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
 final class Heartbeats {
-    private record Beat(NodeInfo node, long version, long atNanos) {}
+    private record Beat(NodeInfo node, long version, long unwritableMillis, long atNanos) {}
 
     private final Map<String, Beat> beats = new HashMap<>();
     private final long electedNanos;
@@ -36,15 +36,15 @@ final class Heartbeats {
         return Optional.ofNullable(beats.get(node.name()))
                 .or(() -> Optional.ofNullable(state.nodes().get(node.name()))
                         .filter(NodeInfo::up)
-                        .map(listed -> new Beat(listed, 0, electedNanos)))
+                        .map(listed -> new Beat(listed, 0, 0, electedNanos)))
                 .filter(beat -> nowNanos - beat.atNanos()
                         < MembershipTimeouts.of(state).down().toNanos())
                 .map(beat -> beat.node().transport())
                 .filter(address -> !address.equals(node.transport()));
     }
 
-    void heard(NodeInfo node, long version, long nowNanos) {
-        beats.put(node.name(), new Beat(node, version, nowNanos));
+    void heard(MetadataCalls.Poll poll, long nowNanos) {
+        beats.put(poll.node().name(), new Beat(poll.node(), poll.held().version(), poll.unwritableMillis(), nowNanos));
     }
 
     /** The nodes that the state lacks, or is wrong about, as they should be. */
@@ -63,9 +63,13 @@ final class Heartbeats {
                 .toList();
     }
 
-    Set<String> downFor(Duration time, ClusterState state, long nowNanos) {
+    /** The nodes that have been down for this long, or have been unable to write. */
+    Set<String> goneFor(Duration time, ClusterState state, long nowNanos) {
+        long unwritableMillis =
+                Math.max(time.toMillis(), MembershipTimeouts.of(state).down().toMillis());
         return state.nodes().keySet().stream()
-                .filter(node -> !state.isUp(node) && silenceNanos(node, nowNanos) >= time.toNanos())
+                .filter(node -> (!state.isUp(node) && silenceNanos(node, nowNanos) >= time.toNanos())
+                        || (beats.containsKey(node) && beats.get(node).unwritableMillis() >= unwritableMillis))
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 

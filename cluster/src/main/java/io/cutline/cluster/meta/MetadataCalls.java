@@ -2,6 +2,7 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Rpc;
+import io.cutline.core.wire.Added;
 import io.cutline.core.wire.Tag;
 import java.time.Duration;
 import java.util.Set;
@@ -22,8 +23,14 @@ final class MetadataCalls {
      * The caller says how long it will wait, since it may not know yet how large the cluster has become.
      *
      * @param closed the indices that the caller knows to be deleted, and of which it has no replica open
+     * @param unwritableMillis for how long its disk has taken no write
      */
-    record Poll(NodeInfo node, Stamp held, long holdMillis, Set<UUID> closed) {}
+    record Poll(
+            NodeInfo node,
+            Stamp held,
+            long holdMillis,
+            Set<UUID> closed,
+            @Added(tag = 0, skippable = true) long unwritableMillis) {}
 
     /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
     record Answer(StateUpdate stateUpdate, long leaseMillis) {}

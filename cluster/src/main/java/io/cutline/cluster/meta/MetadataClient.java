@@ -45,6 +45,7 @@ public final class MetadataClient implements Catalog {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Supplier<Optional<GroupInfo>> voters;
+    private final Supplier<Duration> unwritableFor;
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
@@ -63,9 +64,22 @@ public final class MetadataClient implements Catalog {
     private int misses;
     private int nameRefusals;
 
-    /** {@code voters} gives the metadata's group, as far as is known. */
+    /** For a node whose disk never fails. */
+    MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
+        this(self, transport, scheduler, voters, () -> Duration.ZERO);
+    }
+
+    /**
+     * @param voters gives the metadata's group, as far as is known
+     * @param unwritableFor says for how long this node's disk has taken no write
+     */
     public MetadataClient(
-            NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
+            NodeInfo self,
+            Transport transport,
+            Scheduler scheduler,
+            Supplier<Optional<GroupInfo>> voters,
+            Supplier<Duration> unwritableFor) {
+        this.unwritableFor = unwritableFor;
         this.self = self;
         this.transport = transport;
         this.scheduler = scheduler;
@@ -267,7 +281,12 @@ public final class MetadataClient implements Catalog {
                 .call(
                         node,
                         MetadataCalls.POLL,
-                        new MetadataCalls.Poll(self, base.stamp(), hold.toMillis(), closed),
+                        new MetadataCalls.Poll(
+                                self,
+                                base.stamp(),
+                                hold.toMillis(),
+                                closed,
+                                unwritableFor.get().toMillis()),
                         pace.silent())
                 .thenAcceptAsync(
                         answer -> {

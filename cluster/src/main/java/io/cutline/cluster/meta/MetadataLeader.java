@@ -12,9 +12,11 @@ import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -98,7 +100,7 @@ final class MetadataLeader {
             return CompletableFuture.completedFuture(
                     new MetadataCalls.Answer(new MetadataCalls.NameTaken(rival.get()), 0));
         }
-        heartbeats.heard(poll.node(), poll.held().version(), now);
+        heartbeats.heard(poll, now);
         grants.asked(poll.node().name(), poll.closed(), now);
         if (MembershipTimeouts.of(replica.state()).reviewGap().isZero()) {
             releaseSpreads();
@@ -223,7 +225,7 @@ final class MetadataLeader {
         if (finished.isPresent()) {
             return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
-        PlanInput input = new PlanInput(state.version(), heartbeats.downFor(rebuildAfter, state, now));
+        PlanInput input = new PlanInput(state.version(), heartbeats.goneFor(rebuildAfter, state, now));
         List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : plan(state, input.gone());
         if (changes.isEmpty()) {
             needsNoPlan = input;
@@ -237,8 +239,11 @@ final class MetadataLeader {
         return Optional.of(new Command.ChangeGroups(changes));
     }
 
+    /** A node that cannot write is up for its clients, but down for the planner: it is given nothing, and counts in no majority. */
     private List<GroupChange> plan(ClusterState state, Set<String> gone) {
-        List<GroupChange> changes = PlacementPlanner.plan(state, gone, random);
+        Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
+        gone.forEach(node -> nodes.put(node, nodes.get(node).asDown()));
+        List<GroupChange> changes = PlacementPlanner.plan(state.withNodes(nodes), gone, random);
         return state.awaitsSecondVoter()
                 ? changes.stream()
                         .filter(change -> change.from().equals(state.metadata()))

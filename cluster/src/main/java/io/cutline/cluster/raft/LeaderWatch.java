@@ -2,8 +2,6 @@ package io.cutline.cluster.raft;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,13 +13,15 @@ final class LeaderWatch {
 
     private final String self;
     private final Duration patience;
+    private final Abdication abdication;
     private int idleChecks;
     private boolean lackedQuorum;
     private long awaitedIndex = -1;
     private long awaitedSinceNanos;
 
-    LeaderWatch(String self, RaftSettings settings) {
+    LeaderWatch(String self, RaftSettings settings, Abdication abdication) {
         this.self = self;
+        this.abdication = abdication;
         patience = settings.longestElectionTimeout();
     }
 
@@ -59,14 +59,15 @@ final class LeaderWatch {
 
     /**
      * Ratis commits nothing that the leader has not synced. The measure is what a quorum of followers has synced, so a
-     * disk that is slow for everyone causes no election.
+     * disk that is slow for everyone causes no election. This finds one that passes its probes, but is too narrow for the log.
      */
-    private void checkDisk(RatisRun run) throws IOException {
+    private void checkDisk(RatisRun run) {
         long synced = run.syncedIndex();
         List<Replicator> ahead = run.replicators().stream()
                 .filter(follower -> follower.matchIndex() > synced)
                 .toList();
-        if (!run.voters().isQuorum(ahead.stream().map(Replicator::node).toList())) {
+        List<String> nodes = ahead.stream().map(Replicator::node).toList();
+        if (!run.voters().isQuorum(nodes)) {
             awaitedIndex = -1;
         } else if (synced >= awaitedIndex) {
             awaitedIndex =
@@ -74,8 +75,7 @@ final class LeaderWatch {
             awaitedSinceNanos = System.nanoTime();
         } else if (System.nanoTime() - awaitedSinceNanos > patience.toNanos()) {
             awaitedIndex = -1;
-            run.handOver(Optional.of(Collections.max(ahead, Comparator.comparingLong(Replicator::matchIndex))
-                    .node()));
+            abdication.inFavourOf(nodes);
         }
     }
 }

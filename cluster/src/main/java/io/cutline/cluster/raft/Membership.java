@@ -98,7 +98,7 @@ final class Membership {
     }
 
     /** Those that answer now, and may vote. */
-    private List<String> voting(Voters voters) {
+    List<String> voting(Voters voters) {
         Map<String, CompletableFuture<Boolean>> answers = voters.current().stream()
                 .filter(voter -> !voter.equals(self))
                 .collect(Collectors.toMap(voter -> voter, this::isTrusted));

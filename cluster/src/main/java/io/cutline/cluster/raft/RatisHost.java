@@ -65,6 +65,14 @@ public final class RatisHost implements RaftHost {
         route(RecoveryElection.PROMISE, RecoveryElection.Claim::group, RatisReplica::promise);
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
+        scheduler.repeat(settings.heartbeat(), this::checkDisk);
+    }
+
+    /** Not in the replicas' upkeep, which uses the disk, and so hangs with it. */
+    private void checkDisk() {
+        if (health.disk().isSlow()) {
+            replicas.values().forEach(RatisReplica::abdicateIfDiskLags);
+        }
     }
 
     private <Q, R> void route(

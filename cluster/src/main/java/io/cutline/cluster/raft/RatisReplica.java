@@ -42,6 +42,7 @@ final class RatisReplica implements RaftReplica, LogView {
     private final Proposals proposals;
     private final Membership membership;
     private final RecoveryElection recoveryElection;
+    private final Abdication abdication;
     private final LeaderWatch leaderWatch;
     private final Takeover takeover;
     private final SnapshotReceiver receiver;
@@ -96,7 +97,8 @@ final class RatisReplica implements RaftReplica, LogView {
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
         recoveryElection = new RecoveryElection(group, transport, host.scheduler(), this, gate, admissions);
-        leaderWatch = new LeaderWatch(transport.self(), host.settings());
+        abdication = new Abdication(wiring, proposals, membership, errands, this::running);
+        leaderWatch = new LeaderWatch(transport.self(), host.settings(), abdication);
         takeover = new Takeover(wiring, host.health(), inbox, this::running);
         receiver = new SnapshotReceiver(log.incoming());
     }
@@ -207,6 +209,18 @@ final class RatisReplica implements RaftReplica, LogView {
     @Override
     public CompletableFuture<Void> transferLeadership(String node) {
         return errand(() -> membership.handOver(node));
+    }
+
+    /** Never blocks. */
+    void abdicateIfDiskLags() {
+        RatisRun ratis = run;
+        if (ratis.isLeader()) {
+            Voters voters = ratis.voters();
+            List<String> sound = host.health().withMuchFasterDisks(voters.all());
+            if (voters.isQuorum(sound)) {
+                abdication.inFavourOf(sound);
+            }
+        }
     }
 
     private CompletableFuture<Void> errand(Errand errand) {

@@ -290,17 +290,27 @@ final class RatisRun implements AutoCloseable {
 
     /** Starts an election with no pre-vote, by the message that a leader sends its heir. False if Ratis declines. */
     boolean standInPlaceOf(String leader) throws IOException {
-        Machine.Position last = last();
-        return server.startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                        .setServerRequest(RaftRpcRequestProto.newBuilder()
-                                .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
-                                .setReplyId(server.getId().toByteString())
-                                .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
-                        .setLeaderLastEntry(
-                                TermIndex.valueOf(last.term(), last.index()).toProto())
-                        .build())
+        return server.startLeaderElection(callToStand(leader, wiring.transport().self(), last()))
                 .getServerReply()
                 .getSuccess();
+    }
+
+    /** On the leader of {@code term}: sends that message, whatever state Ratis is in here. False if the heir declines. */
+    boolean tellToStand(Replicator heir, long term) throws IOException {
+        Machine.Position held = new Machine.Position(term, heir.matchIndex());
+        return link.startLeaderElection(callToStand(wiring.transport().self(), heir.node(), held))
+                .getServerReply()
+                .getSuccess();
+    }
+
+    private StartLeaderElectionRequestProto callToStand(String leader, String heir, Machine.Position last) {
+        return StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(RaftPeerId.valueOf(leader).toByteString())
+                        .setReplyId(RaftPeerId.valueOf(heir).toByteString())
+                        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+                .setLeaderLastEntry(TermIndex.valueOf(last.term(), last.index()).toProto())
+                .build();
     }
 
     @Override

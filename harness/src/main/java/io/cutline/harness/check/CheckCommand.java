@@ -48,7 +48,7 @@ public final class CheckCommand implements Callable<Integer> {
             showDefaultValue = Visibility.NEVER,
             completionCandidates = Step.Names.class,
             description =
-                    "Deals these, in this order (default: all but the last three, shuffled): ${COMPLETION-CANDIDATES}.")
+                    "Deals these, in this order (default: all but the last five, shuffled): ${COMPLETION-CANDIDATES}.")
     List<String> faults = new ArrayList<>();
 
     @Option(names = "--rounds", paramLabel = "N", description = "How often to go through the faults.")

@@ -31,6 +31,7 @@ public final class Rig implements AutoCloseable {
     private final Links links;
     private final WallClocks clocks;
     private final SmallDisks disks;
+    private final SlowDisks slowDisks;
     private final Map<Integer, Process> processes = new ConcurrentHashMap<>();
     private final AtomicBoolean dismantled = new AtomicBoolean();
     private final LocalCluster cluster;
@@ -39,7 +40,8 @@ public final class Rig implements AutoCloseable {
     public enum Part {
         LINKS("Linux's many loopback addresses"),
         WALL_CLOCKS("libfaketime"),
-        SMALL_DISKS("the right to mount a tmpfs");
+        SMALL_DISKS("the right to mount a tmpfs"),
+        SLOW_DISKS("Linux and gcc");
 
         private final String needs;
 
@@ -56,6 +58,7 @@ public final class Rig implements AutoCloseable {
                 case LINKS -> Links.available();
                 case WALL_CLOCKS -> WallClocks.library().isPresent();
                 case SMALL_DISKS -> SmallDisks.available();
+                case SLOW_DISKS -> SlowDisks.available();
             };
         }
     }
@@ -81,6 +84,7 @@ public final class Rig implements AutoCloseable {
         clocks = new WallClocks(settings.dir());
         disks = new SmallDisks(
                 has(Part.SMALL_DISKS) ? numbers().mapToObj(this::disk).toList() : List.of());
+        slowDisks = new SlowDisks(settings.dir());
         Runtime.getRuntime().addShutdownHook(new Thread(this::dismantle));
         cluster = LocalCluster.ofNodes(settings.nodes())
                 .dir(settings.dir())
@@ -102,6 +106,10 @@ public final class Rig implements AutoCloseable {
 
     public SmallDisks disks() {
         return disks;
+    }
+
+    public SlowDisks slowDisks() {
+        return slowDisks;
     }
 
     public boolean isRunning(int node) {
@@ -152,6 +160,9 @@ public final class Rig implements AutoCloseable {
         command.environment().put("CUTLINE_NO_BUILD", "1");
         if (has(Part.WALL_CLOCKS)) {
             command.environment().putAll(clocks.environment(node));
+        }
+        if (has(Part.SLOW_DISKS)) {
+            slowDisks.fit(node, command.environment());
         }
         return command.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log(node).toFile()));

@@ -45,6 +45,8 @@ public enum Fault {
     WRITE_FLOOD,
     WIPE_IN_FLOOD,
     STALLED_CLIENTS,
+    SLOW_DISK,
+    HUNG_DISK,
     ROTTING_FILES,
     ADD_NODE;
 
@@ -53,9 +55,12 @@ public enum Fault {
     /** Longer than {@code max_staleness}, for which queries can make do with an old cut. */
     private static final Duration LONG = Duration.ofSeconds(40);
 
-    /** The others are dealt only by name: one needs files that take half a minute to appear, and one is never undone. */
+    /**
+     * The others are dealt only by name. Two are newer than the recorded seeds, whose order of faults they would change. One needs
+     * files that take half a minute to appear, and one is never undone.
+     */
     public static List<Fault> usual() {
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(ROTTING_FILES, ADD_NODE)));
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE)));
     }
 
     public Optional<Rig.Part> needs() {
@@ -65,6 +70,7 @@ public enum Fault {
                 Optional.of(Rig.Part.LINKS);
             case CLOCK_STEP -> Optional.of(Rig.Part.WALL_CLOCKS);
             case FULL_DISK -> Optional.of(Rig.Part.SMALL_DISKS);
+            case SLOW_DISK, HUNG_DISK -> Optional.of(Rig.Part.SLOW_DISKS);
             default -> Optional.empty();
         };
     }
@@ -78,7 +84,7 @@ public enum Fault {
         return switch (this) {
             case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> LONG;
             case RECREATE_CUT_OFF, RECREATE_PAUSED, RECREATE_SPLIT -> LONG;
-            case QUERY_FLOOD, WRITE_FLOOD, STALLED_CLIENTS -> LONG;
+            case QUERY_FLOOD, WRITE_FLOOD, STALLED_CLIENTS, SLOW_DISK, HUNG_DISK -> LONG;
             default -> SHORT;
         };
     }
@@ -86,7 +92,8 @@ public enum Fault {
     /** It is dealt once to each of these. With none, it is dealt once, by lot. */
     List<Roles.Aim> aims() {
         return switch (this) {
-            case SLOW, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> List.of(Roles.Aim.LEADER, Roles.Aim.ASSEMBLER);
+            case SLOW, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK, SLOW_DISK, HUNG_DISK ->
+                List.of(Roles.Aim.LEADER, Roles.Aim.ASSEMBLER);
             case SLOW_ASSEMBLER -> List.of(Roles.Aim.ASSEMBLER);
             default -> List.of();
         };
@@ -96,7 +103,7 @@ public enum Fault {
     Duration delay() {
         return Duration.ofMillis(
                 switch (this) {
-                    case SLOW -> 1_200;
+                    case SLOW, SLOW_DISK -> 1_200;
                     case SLOW_ASSEMBLER -> 400;
                     case STUTTER -> 1_300;
                     default -> 0;

@@ -10,6 +10,7 @@ import io.cutline.harness.local.Rig;
 import io.cutline.tools.util.Folders;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -99,6 +100,8 @@ final class Stories {
             case WRITE_FLOOD -> overloads::floodWithWrites;
             case WIPE_IN_FLOOD -> () -> overloads.wipeDuringFlood(victim, others(victim));
             case STALLED_CLIENTS -> () -> overloads.stallClients(victim);
+            case SLOW_DISK -> () -> delaySyncs(victim, step.delay());
+            case HUNG_DISK -> () -> delaySyncs(victim, ChronoUnit.YEARS.getDuration());
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
         };
@@ -296,6 +299,12 @@ final class Stories {
             rig.disks().fill(victim);
         }
         rig.disks().free(victim);
+    }
+
+    private void delaySyncs(int victim, Duration delay) {
+        rig.slowDisks().delaySyncs(victim, delay);
+        notebook.sleep(length);
+        rig.slowDisks().delaySyncs(victim, Duration.ZERO);
     }
 
     private void stepClock(int victim) {

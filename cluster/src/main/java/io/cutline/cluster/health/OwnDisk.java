@@ -1,0 +1,110 @@
+package io.cutline.cluster.health;
+
+import io.cutline.core.rpc.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How this node's disk is doing, by a small write and sync several times a second. That takes next to no CPU and waits in no queue of
+ * the node's, so a busy node does not pass for one with a bad disk. Thread-safe, and asking never touches the disk.
+ */
+public final class OwnDisk {
+    private static final Logger LOG = LoggerFactory.getLogger(OwnDisk.class);
+    private static final Duration PROBE_EVERY = Duration.ofMillis(250);
+
+    /** A cut waits for two or three syncs in a row, and an election for more. */
+    private static final long PROMPT_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** As long as a leader may be silent. A sound disk has shorter stalls now and then. */
+    private static final long PATIENCE_NANOS = Duration.ofMillis(1400).toNanos();
+
+    /** Writes and syncs. It may block for ever. */
+    public interface Probe {
+        void run() throws IOException;
+    }
+
+    private final Scheduler clock;
+    /** The start of the first probe since the last that succeeded. */
+    private OptionalLong waitingSinceNanos = OptionalLong.empty();
+    /** The start of the first since the last that was prompt. */
+    private OptionalLong slowSinceNanos = OptionalLong.empty();
+
+    private long lastTookNanos;
+
+    OwnDisk(Scheduler clock) {
+        this.clock = clock;
+    }
+
+    /** Until this is called, the disk counts as sound. {@code thread} must have nothing else to do. */
+    public void watch(Scheduler thread, Probe probe) {
+        thread.execute(() -> run(thread, probe));
+    }
+
+    private void run(Scheduler thread, Probe probe) {
+        boolean first = began();
+        Duration rest = PROBE_EVERY;
+        try {
+            probe.run();
+            if (!succeededPromptly()) {
+                // The whole process may have been paused, and only another probe can clear the disk.
+                rest = Duration.ZERO;
+            }
+        } catch (IOException | RuntimeException e) {
+            if (first) {
+                LOG.warn("Cannot write to the data folder: {}", e.toString());
+            }
+        } finally {
+            thread.schedule(rest, () -> run(thread, probe));
+        }
+    }
+
+    /** False if the last probe failed. */
+    synchronized boolean began() {
+        boolean first = waitingSinceNanos.isEmpty();
+        long now = clock.nanoTime();
+        waitingSinceNanos = OptionalLong.of(waitingSinceNanos.orElse(now));
+        slowSinceNanos = OptionalLong.of(slowSinceNanos.orElse(now));
+        return first;
+    }
+
+    synchronized boolean succeededPromptly() {
+        lastTookNanos = nanosSince(waitingSinceNanos);
+        waitingSinceNanos = OptionalLong.empty();
+        if (lastTookNanos <= PROMPT_NANOS) {
+            slowSinceNanos = OptionalLong.empty();
+        }
+        return slowSinceNanos.isEmpty();
+    }
+
+    /** Whether every probe has been slow for some time, or has failed. */
+    public synchronized boolean isSlow() {
+        return nanosSince(slowSinceNanos) > PATIENCE_NANOS;
+    }
+
+    /** For how long the disk has hung, failed or been full. */
+    public synchronized Duration unwritableFor() {
+        return Duration.ofNanos(nanosSince(waitingSinceNanos));
+    }
+
+    /** How long a sync takes, at least. */
+    synchronized long delayNanos() {
+        return Math.max(lastTookNanos, nanosSince(waitingSinceNanos));
+    }
+
+    /** By comparison, so that where all disks are slow no lead moves. */
+    synchronized boolean lagsBehind(long peerDelayNanos) {
+        return isSlow() && delayNanos() > 4 * peerDelayNanos;
+    }
+
+    /** Of a peer whose disk is slow. Holds sooner than that would find that it {@link #lagsBehind}, so that no lead goes back and forth. */
+    synchronized boolean outdoes(long peerDelayNanos) {
+        return peerDelayNanos > 2 * delayNanos();
+    }
+
+    private long nanosSince(OptionalLong nanos) {
+        return nanos.isEmpty() ? 0 : clock.nanoTime() - nanos.getAsLong();
+    }
+}

@@ -1,0 +1,25 @@
+# Bug 40: one node's bad disk stopped cuts and writes
+
+**How it showed.** A node whose disk hung kept all that it led, and committed nothing (`hung_disk_keeps_its_leads.py`). One whose syncs took 2 s was handed its leads back again and again, and each time
+the group stood for 13 s (`slow_disk_gets_lead_back.py`). Seed 16 of `promise_check.py` broke promise 6.
+
+**The causes.** Ratis commits nothing that the leader has not synced, and a leader's heartbeats need no disk. `LeaderWatch` was meant to end such a lead, but:
+
+- It runs on the replica's serial thread, which also lists the log, and so hung with the disk.
+- It looks only at the log. A leader that hangs while it applies an entry, as the assembler's next post waits for that, shows nothing there. We found this by reading.
+- Ratis refuses a hand-over until the leader has synced and applied its first entry, and during a change of voters.
+- An idle replica is caught up however slow its disk is, so it looked fit to lead.
+
+**The fix.** A thread that does nothing else writes and syncs one byte, and lists the data folder, four times a second (`OwnDisk`). Each pong says how long that takes. A disk is slow once every probe for 1.4 s has taken over 0.5 s, or failed.
+If a majority of a group's voters are also four times as fast, the leader holds back new entries and tells one of them to stand (`Abdication`). That needs neither its disk nor its serial thread, nor Ratis's consent.
+The old check of the log now ends in the same way. A node whose disk is slow, and twice as slow as the leader's, is handed no lead for 30 s. The metadata is a group like any other, so the assembler moves too.
+
+The probe waits in none of the node's queues and needs next to no CPU, so a node that is only busy is not taken for one with a bad disk. [An earlier rule](refused-work.md) did that harm. Where all disks are slow, no lead moves.
+
+**Tests.** `AbdicationTest` has real Ratis, with a serial thread that hangs and with a leader that never gets ready. Both fail if the host does not act on the probe. `OwnDiskTest` has the verdicts, in simulation. Both scripts now say `ok`.
+`bin/cutline check` has two new faults, `slow-disk` and `hung-disk`, which are dealt only by name.
+
+**The cost.** Four small syncs a second on every node, and a file `node.probe`. The pong has two new fields, which an older build skips. An older node's disk counts as fast.
+
+**What is left.** A group with one or two voters cannot do without the bad disk. A disk that passes the probe but is too narrow for the log loses its leads by the old check, and gets them back.
+The free space of the disk is still read on the network's threads, so a disk on which even that hangs may stall a node's connections. That was not staged.
