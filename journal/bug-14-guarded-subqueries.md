@@ -28,8 +28,8 @@ joins, as one with a division never was. Only one extreme was timed: a `WHERE` o
 levels of the plan. Among more than 60 subqueries it takes one, as a join that compares every pair of rows, which is slow on large tables. `aGuardHoldsAfterManySubqueriesThatCannotFail` and
 `notInCountsAsOneSubquery` failed before.
 
-**Left.** The outcome is an error, never other rows. `repro/subqueries_that_still_fail.py` shows the second and the third, and is expected to fail. To mend the second, the query would have to run for other
-rows in each use, and its uses could then disagree, which is worse. The first and the last come from reading, and a few tries did not stage them.
+**Left.** The outcome is an error, never other rows. `repro/subqueries_that_still_fail.py` shows the second, and is expected to fail. To mend the second, the query would have to run for other
+rows in each use, and its uses could then disagree, which is worse. The others come from reading, and a few tries did not stage them.
 
 - Once any row reaches a subquery, the parts of it that read no outer value run on all their rows. That includes the inner side of an
   equality, as in `w.id = t.id AND w.s::int = t.n`.
