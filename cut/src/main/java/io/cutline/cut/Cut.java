@@ -2,6 +2,8 @@ package io.cutline.cut;
 
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
 
@@ -12,7 +14,24 @@ import java.util.UUID;
  */
 public record Cut(long id, Map<UUID, Numbers> indices) {
     /** For each shard of one index, the last sequence number included, or -1 for none. */
-    public record Numbers(int epoch, long[] seqNos) {}
+    public record Numbers(int epoch, long[] seqNos) {
+        /** Only the later epoch can still be read. */
+        private Numbers older(Numbers other) {
+            if (epoch != other.epoch) {
+                return epoch > other.epoch ? this : other;
+            }
+            long[] lower = new long[seqNos.length];
+            Arrays.setAll(lower, shard -> Math.min(seqNos[shard], other.seqNos[shard]));
+            return new Numbers(epoch, lower);
+        }
+    }
+
+    /** The lower number for each shard of each index. That is what both need kept, and is no cut itself. */
+    static Map<UUID, Numbers> older(Map<UUID, Numbers> some, Map<UUID, Numbers> others) {
+        Map<UUID, Numbers> merged = new LinkedHashMap<>(some);
+        others.forEach((index, numbers) -> merged.merge(index, numbers, Numbers::older));
+        return merged;
+    }
 
     public boolean covers(IndexInfo index) {
         Numbers numbers = indices.get(index.uuid());

@@ -4,20 +4,24 @@ import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.relay.Grid;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.NodeInfo;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Keeps old cuts readable. A shard keeps some seconds of history unasked, which is enough for nearly every query, so only
- * a cut that grows old is leased. The leases run out unless renewed, so a dead coordinator pins nothing for long.
+ * Keeps cuts readable. Each node keeps those that it has had on offer of late, which is enough for nearly every query, so only
+ * a cut that grows old is leased, by telling every node once a second. {@link KeptHistory} says when that runs out.
  *
  * <p>A coordinator tells its neighbours in the grid. In a large cluster they pass on the oldest of what they hear, by
  * every path, so no one relay matters.
@@ -26,7 +30,7 @@ final class CutRetention {
     static final Duration RENEW_EVERY = Duration.ofSeconds(1);
 
     private static final Duration LEASE_FROM_AGE = Duration.ofSeconds(3);
-    private static final Duration LEASE = Duration.ofSeconds(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(20);
 
     /** What is passed on replaces what was before, so a renewal that is merely late must not drop out of it. */
     private static final long PASS_ON_FOR_NANOS = Duration.ofSeconds(5).toNanos();
@@ -36,7 +40,7 @@ final class CutRetention {
     private final Transport transport;
     private final Scheduler scheduler;
     private final Catalog catalog;
-    private final LocalShards shards;
+    private final KeptHistory history;
     private final CutBoard board;
     private final Tree tree;
     private final Map<String, Heard> heard = new HashMap<>();
@@ -46,27 +50,31 @@ final class CutRetention {
         this.transport = transport;
         this.scheduler = scheduler;
         this.catalog = catalog;
-        this.shards = shards;
+        this.history = new KeptHistory(catalog, shards);
         this.board = board;
         this.tree = tree;
     }
 
     void renew() {
-        // Every node has the cuts on offer, so each looks after its own replicas.
-        lease("cuts on offer", oldestNumbers(board.onOffer()));
-        hold("queries", oldestNumbers(board.inUse()));
+        // Every node has the cuts on offer, so each looks after its own replicas. Even a young cut can have old
+        // numbers, while
+        // a leader is slow to apply an entry.
+        List<DatedCut> onOffer = board.onOffer();
+        history.need(oldestNumbers(onOffer.stream()));
+        hold("queries", oldestNumbers(board.inUse().stream().filter(this::isOld)));
+        history.step(outOfTouch(onOffer));
         heard.values().removeIf(old -> scheduler.nanoTime() - old.atNanos() > PASS_ON_FOR_NANOS);
         Map<Integer, Map<UUID, Cut.Numbers>> byHops = new TreeMap<>();
         heard.values()
                 .forEach(old ->
-                        byHops.merge(old.retain().hops() - 1, old.retain().indices(), CutRetention::older));
+                        byHops.merge(old.retain().hops() - 1, old.retain().indices(), Cut::older));
         byHops.forEach((hops, indices) -> tell(grid(), new CutCalls.Retain("others", indices, hops)));
     }
 
-    /** Leases these numbers on every replica, in place of those last held for that purpose. */
+    /** Leases these numbers on every replica, for some seconds. */
     void hold(String purpose, Map<UUID, Cut.Numbers> indices) {
         if (!indices.isEmpty()) {
-            lease(purpose, indices);
+            history.need(indices);
             Grid grid = grid();
             // One hop more than the shortest path needs, since that may be the only one and be broken.
             tell(grid, new CutCalls.Retain(purpose, indices, grid.diameter() == 1 ? 0 : grid.diameter()));
@@ -78,49 +86,36 @@ final class CutRetention {
     }
 
     private void tell(Grid grid, CutCalls.Retain retain) {
-        grid.neighbours(transport.self()).forEach(node -> transport.call(node, CutCalls.RETAIN, retain, LEASE));
-    }
-
-    private static Map<UUID, Cut.Numbers> older(Map<UUID, Cut.Numbers> some, Map<UUID, Cut.Numbers> others) {
-        Map<UUID, Cut.Numbers> merged = new LinkedHashMap<>(some);
-        others.forEach((index, numbers) -> merged.merge(index, numbers, CutRetention::older));
-        return merged;
-    }
-
-    /** Only the later epoch can still be read. */
-    private static Cut.Numbers older(Cut.Numbers a, Cut.Numbers b) {
-        if (a.epoch() != b.epoch()) {
-            return a.epoch() > b.epoch() ? a : b;
-        }
-        long[] seqNos = new long[a.seqNos().length];
-        Arrays.setAll(seqNos, shard -> Math.min(a.seqNos()[shard], b.seqNos()[shard]));
-        return new Cut.Numbers(a.epoch(), seqNos);
+        grid.neighbours(transport.self()).forEach(node -> transport.call(node, CutCalls.RETAIN, retain, CALL_TIMEOUT));
     }
 
     void hear(String from, CutCalls.Retain retain) {
         String holder = retain.purpose() + " by way of " + from + ", " + retain.hops();
-        lease(holder, retain.indices());
+        history.need(retain.indices());
         if (retain.hops() > 0) {
             heard.put(holder, new Heard(retain, scheduler.nanoTime()));
         }
     }
 
-    private Map<UUID, Cut.Numbers> oldestNumbers(List<DatedCut> oldestFirst) {
-        Map<UUID, Cut.Numbers> oldest = new LinkedHashMap<>();
-        for (DatedCut dated : oldestFirst) {
-            if (dated.ageAt(scheduler.nanoTime()).compareTo(LEASE_FROM_AGE) > 0) {
-                dated.cut().indices().forEach(oldest::putIfAbsent);
-            }
+    /** A node that gets no cuts may get no leases either, nor any news of who is down. */
+    private Set<String> outOfTouch(List<DatedCut> onOffer) {
+        Set<String> away = catalog.state().nodes().values().stream()
+                .filter(node -> !node.up())
+                .map(NodeInfo::name)
+                .collect(Collectors.toCollection(HashSet::new));
+        if (!onOffer.isEmpty() && isOld(onOffer.getLast())) {
+            away.add(transport.self());
         }
-        return oldest;
+        return away;
     }
 
-    private void lease(String holder, Map<UUID, Cut.Numbers> indices) {
-        indices.forEach((index, numbers) -> {
-            for (int shard = 0; shard < numbers.seqNos().length; shard++) {
-                long seqNo = numbers.seqNos()[shard];
-                shards.shard(index, numbers.epoch(), shard).ifPresent(replica -> replica.lease(holder, seqNo, LEASE));
-            }
-        });
+    private boolean isOld(DatedCut dated) {
+        return dated.ageAt(scheduler.nanoTime()).compareTo(LEASE_FROM_AGE) > 0;
+    }
+
+    private static Map<UUID, Cut.Numbers> oldestNumbers(Stream<DatedCut> oldestFirst) {
+        Map<UUID, Cut.Numbers> oldest = new LinkedHashMap<>();
+        oldestFirst.forEach(dated -> dated.cut().indices().forEach(oldest::putIfAbsent));
+        return oldest;
     }
 }

@@ -115,7 +115,7 @@ public final class CutService implements Cuts {
         return checkedShards;
     }
 
-    /** Keeps these numbers readable on every replica for some seconds, in place of those that this node last gave here. */
+    /** Keeps these numbers readable on every replica for some seconds. */
     public void keep(Map<UUID, Cut.Numbers> numbers) {
         scheduler.execute(() -> retention.hold("caches", numbers));
     }

@@ -9,7 +9,6 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.data.Mapping;
 import io.cutline.shard.Shard;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -256,8 +255,7 @@ class CutServiceTest {
     }
 
     private BooleanSupplier servesOn(String node, UUID index) {
-        Shard shard = (Shard)
-                Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, _) -> null);
+        Shard shard = new ModelShard(world, () -> 0).shard;
         world.shards.put(node, (_, _, _) -> Optional.of(shard));
         return () -> world.cuts(node).shards().shard(index, 0, 0).isPresent();
     }

@@ -22,6 +22,7 @@ import io.cutline.core.data.Mapping;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import io.cutline.simulation.Simulation;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -176,12 +177,20 @@ final class CutWorld {
                 catalog(name),
                 metadataBlob(metadataReplica),
                 delayed(timelines(local)),
-                (index, epoch, shard) ->
-                        shards.getOrDefault(name, (_, _, _) -> Optional.empty()).shard(index, epoch, shard),
+                shardsOf(name),
                 sim.random(),
                 tree);
         services.put(name, service);
         service.start();
+    }
+
+    /** Looks them up at each call, since a story gives a node its shards once it has started. */
+    private LocalShards shardsOf(String node) {
+        LocalShards none = (_, _, _) -> Optional.empty();
+        return (LocalShards) Proxy.newProxyInstance(
+                LocalShards.class.getClassLoader(),
+                new Class<?>[] {LocalShards.class},
+                (_, method, arguments) -> method.invoke(shards.getOrDefault(node, none), arguments));
     }
 
     /** What a real follower does. A leader that is dead or cut off is left to an election, which is for the story to call. */

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.NodeInfo;
-import io.cutline.shard.Shard;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -143,16 +141,13 @@ class LargeClusterTest {
     @Test
     void aCutThatIsHeldLongIsLeasedEverywhereThoughARelayIsDown() {
         CutWorld world = world(60, 20, 4, new Tree(4));
-        Map<String, Long> leased = new HashMap<>();
+        Map<String, ModelShard> replicas = new HashMap<>();
         for (String node : world.nodes) {
-            Shard shard = (Shard) Proxy.newProxyInstance(
-                    Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, _, arguments) -> {
-                        leased.merge(node, (Long) arguments[1], Math::min);
-                        return null;
-                    });
+            ModelShard replica = new ModelShard(world, () -> 0);
+            replicas.put(node, replica);
             world.shards.put(
                     node,
-                    (index, _, number) -> Optional.of(shard)
+                    (index, _, number) -> Optional.of(replica.shard)
                             .filter(_ -> number == 0
                                     && index.equals(
                                             world.state.requireIndex("a").uuid())));
@@ -160,15 +155,16 @@ class LargeClusterTest {
         String holder = world.nodes.get(58);
         CutLease lease = world.cuts(holder).acquire(world.wanted(false, "a")).join();
         world.node(world.nodes.get(59)).crash();
-        world.sim.run(Duration.ofSeconds(8));
-        assertThat(leased).hasSize(59);
-        assertThat(leased.values()).containsOnly(lease.cut().seqNos(world.state.requireIndex("a"))[0]);
+        replicas.remove(world.nodes.get(59));
+        long held = lease.cut().seqNos(world.state.requireIndex("a"))[0];
+        // By then, no node keeps it for having had it on offer.
+        world.sim.run(Duration.ofSeconds(KeptHistory.RECENT_STEPS + 2));
+        assertThat(replicas.values()).hasSize(59).extracting(ModelShard::leased).containsOnly(held);
         assertThat(world.node(holder).peers()).hasSizeLessThan(16);
 
         lease.close();
-        world.sim.run(Duration.ofSeconds(20));
-        leased.clear();
-        world.sim.run(Duration.ofSeconds(2));
-        assertThat(leased).isEmpty();
+        // It is passed on for 20 s at most, and then lapses.
+        world.sim.run(Duration.ofSeconds(20 + KeptHistory.RECENT_STEPS));
+        assertThat(replicas.values()).allMatch(replica -> replica.leased() > held);
     }
 }

@@ -156,6 +156,16 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         return Optional.empty();
     }
 
+    @Override
+    public Optional<Shard> opened(IndexInfo index, int shard) {
+        return Optional.ofNullable(replicas.get(index.groupOf(shard).id())).map(replica -> replica.shard(shard));
+    }
+
+    @Override
+    public Room room() {
+        return new Room(memory.supersededRows(), admission.lastSpareBytes());
+    }
+
     /** The most entries that any replica here knows to be committed, and has not applied. */
     public long lagInEntries() {
         return replicas.values().stream()

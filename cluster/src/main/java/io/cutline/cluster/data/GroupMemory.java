@@ -10,10 +10,15 @@ import io.cutline.core.memory.Turns;
  *
  * @param entries for the entries that they are applying
  * @param outcomes for their {@link RecentOutcomes}
+ * @param supersededRows how many they may keep for cuts that nobody is known to hold
  */
-record GroupMemory(Turns entries, Shares outcomes) {
+record GroupMemory(Turns entries, Shares outcomes, long supersededRows) {
+    /** Its number, its mark, its id's bits in a filter, and its place in a commit's side table. */
+    private static final int BYTES_PER_SUPERSEDED_ROW = 64;
+
     static GroupMemory in(MemoryPool pool) {
+        long memtableBytes = pool.child(MemoryUse.MEMTABLES).limitBytes();
         return new GroupMemory(
-                new Turns(pool), new Shares(pool.child(MemoryUse.MEMTABLES).limitBytes() / 4));
+                new Turns(pool), new Shares(memtableBytes / 4), memtableBytes / BYTES_PER_SUPERSEDED_ROW);
     }
 }

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.shard.Shard;
 import java.util.Optional;
 import java.util.UUID;
@@ -11,5 +12,18 @@ public interface LocalShards {
     /** @param checkedNanos when, by {@code BootClock}, the index was last known to have lost no write. A replica may be doubtful since */
     default Optional<Shard> shard(UUID index, int epoch, int shard, long checkedNanos) {
         return shard(index, epoch, shard);
+    }
+
+    /** Any replica that is open, even one that may not be read yet. */
+    default Optional<Shard> opened(IndexInfo index, int shard) {
+        return shard(index.uuid(), index.epoch(), shard);
+    }
+
+    /** What this node can spare for history: memory for the rows that so many writes supersede, and disk. */
+    record Room(long writes, long diskBytes) {}
+
+    /** Never waits for the disk. */
+    default Room room() {
+        return new Room(Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

@@ -19,6 +19,7 @@ public final class WriteAdmission {
     private final FileStore disk;
     private final long reserveBytes;
     private final ChildPool underWay;
+    private volatile long lastSpareBytes;
 
     /** One that belongs to no node's pool. */
     WriteAdmission(Path dataFolder) throws IOException {
@@ -51,7 +52,13 @@ public final class WriteAdmission {
 
     /** True somewhat before writes are refused, which leaves time to hand over. */
     boolean isShortOfSpace() {
-        return freeBytes() < 2 * reserveBytes;
+        lastSpareBytes = Math.max(0, freeBytes() - 2 * reserveBytes);
+        return lastSpareBytes == 0;
+    }
+
+    /** How far the disk was from {@link #isShortOfSpace} when that was last asked. */
+    long lastSpareBytes() {
+        return lastSpareBytes;
     }
 
     void release(int bytes) {
