@@ -108,6 +108,7 @@ public final class CutService implements Cuts {
         arrivals.serve();
         scheduler.repeat(Assembler.TICK, this::tick);
         scheduler.repeat(CutRetention.RENEW_EVERY, retention::renew);
+        scheduler.repeat(CheckedShards.REVIEW_EVERY, checkedShards::review);
     }
 
     /** The shards that may be read at a cut. */

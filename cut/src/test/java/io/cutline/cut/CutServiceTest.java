@@ -3,6 +3,7 @@ package io.cutline.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cutline.cluster.data.LocalShards;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
@@ -14,8 +15,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +257,40 @@ class CutServiceTest {
         loseBAndWrite(3);
         world.sim.run(Duration.ofSeconds(3));
         assertThat(serves.getAsBoolean()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplicaThatLivesThroughARecoveryElectionServesWhatItHeldOfTheLastCutAndNoMore(int writesBehind) {
+        UUID b = world.state.requireIndex("b").uuid();
+        AtomicLong applied = new AtomicLong(2 - writesBehind);
+        AtomicReference<Shard> replica = new AtomicReference<>(new ModelShard(world, applied::get).shard);
+        AtomicLong electionNanos = new AtomicLong(Long.MIN_VALUE);
+        world.shards.put("n1", new LocalShards() {
+            @Override
+            public Optional<Shard> shard(UUID index, int epoch, int shard) {
+                return Optional.of(replica.get()).filter(_ -> index.equals(b));
+            }
+
+            @Override
+            public Optional<Shard> shard(UUID index, int epoch, int shard, long checkedNanos) {
+                return shard(index, epoch, shard).filter(_ -> electionNanos.get() < checkedNanos);
+            }
+        });
+        LongPredicate servesAt =
+                seqNo -> world.cuts("n1").shards().shardAt(b, 0, 0, seqNo).isPresent();
+        IntStream.range(0, 3).forEach(_ -> world.write(world.groups.getLast()));
+        world.sim.run(Duration.ofSeconds(1));
+        world.node("n4").crash();
+        world.sim.run(Duration.ofSeconds(2));
+
+        electionNanos.set(world.node("n1").nanoTime());
+        applied.set(9);
+        world.sim.run(Duration.ofSeconds(10));
+        assertThat(LongStream.range(0, 10).filter(servesAt).max()).hasValue(2 - writesBehind);
+
+        replica.set(new ModelShard(world, applied::get).shard);
+        assertThat(servesAt.test(0)).isFalse();
     }
 
     private BooleanSupplier servesOn(String node, UUID index) {

@@ -14,6 +14,11 @@ public interface LocalShards {
         return shard(index, epoch, shard);
     }
 
+    /** For a read at that number, which a replica may be fit for though it is not for every other. */
+    default Optional<Shard> shardAt(UUID index, int epoch, int shard, long seqNo) {
+        return shard(index, epoch, shard);
+    }
+
     /** Any replica that is open, even one that may not be read yet. */
     default Optional<Shard> opened(IndexInfo index, int shard) {
         return shard(index.uuid(), index.epoch(), shard);

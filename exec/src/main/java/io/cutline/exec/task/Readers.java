@@ -41,7 +41,7 @@ final class Readers implements AutoCloseable {
         Readers readers = new Readers();
         try {
             for (ShardCursor cursor : cursors) {
-                shards.shard(target.index(), target.epoch(), cursor.shard())
+                shards.shardAt(target.index(), target.epoch(), cursor.shard(), cursor.cutSeqNo())
                         .ifPresentOrElse(
                                 shard -> readers.open(shard, cursor),
                                 () -> readers.refuse(cursor, ScanReply.Reason.NO_TRUSTED_REPLICA));
