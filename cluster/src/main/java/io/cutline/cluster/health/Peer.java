@@ -136,6 +136,10 @@ public final class Peer {
         openRequests--;
     }
 
+    public synchronized boolean hasOpenRequests() {
+        return openRequests > 0;
+    }
+
     /** Whether requests have lately been waiting long for its cores. */
     public synchronized boolean isOverloaded() {
         return queue.nanos(clock.nanoTime()) > OVERLOADED_NANOS;

@@ -36,6 +36,8 @@ public final class Exchange<P> implements AutoCloseable {
     private static final Duration LAST_PROBE_WAIT = Duration.ofMillis(40);
     private static final long FIRST_WATCH_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SLOWEST_WATCH_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long LEAST_LOST_NANOS = Duration.ofMillis(500).toNanos();
+    private static final int LOST_AFTER_PATIENCES = 4;
 
     /**
      * <pre>
@@ -433,6 +435,9 @@ public final class Exchange<P> implements AutoCloseable {
             stage.assign(attempt.unhedged(), this::hedge);
         } else if (patience.isPresent()) {
             hedgeOnBudget(attempt, overdue);
+            if (seemsLost(attempt, patience.getAsLong())) {
+                stage.assign(attempt.unhedged(), this::hedgeIfIdle);
+            }
         }
         watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
     }
@@ -453,6 +458,27 @@ public final class Exchange<P> implements AutoCloseable {
                 }
             });
         }
+    }
+
+    /** Far overdue, on a node that answers promptly and has no queue. */
+    private boolean seemsLost(Attempt attempt, long patienceNanos) {
+        return age(attempt) > Math.max(LOST_AFTER_PATIENCES * patienceNanos, LEAST_LOST_NANOS)
+                && isPrompt(attempt.peer);
+    }
+
+    /**
+     * A request that is lost earns nothing, so it cannot wait for the budget to fill. It may only be long, though. So it goes
+     * to a node that has nothing else to do for this one.
+     */
+    private void hedgeIfIdle(String node, List<Split> splits) {
+        Peer other = exchanges.health.peer(node);
+        if (isPrompt(other) && !other.hasOpenRequests()) {
+            hedge(node, splits);
+        }
+    }
+
+    private static boolean isPrompt(Peer peer) {
+        return !peer.isSuspect() && !peer.isOverloaded();
     }
 
     private void hedge(String node, List<Split> splits) {

@@ -224,6 +224,26 @@ class ExchangeTest {
     }
 
     @Test
+    void aLostRequestIsSoonSentToAnotherReplicaThoughTheBudgetIsSpent() {
+        SimulatedScans scans = new SimulatedScans(11);
+        warmUp(scans);
+        for (int scan = 0; scan < 100; scan++) {
+            scans.requestsToLose = 1;
+            scans.load(1, BETWEEN_SCANS);
+            assertThat(exact(scans, scan).getFirst().took()).isLessThan(Duration.ofSeconds(1));
+        }
+    }
+
+    @Test
+    void scansThatAreOnlyLongAreNotAllTakenForLost() {
+        SimulatedScans scans = new SimulatedScans(12);
+        warmUp(scans);
+        scans.serviceTime = Duration.ofSeconds(10);
+        scans.load(100, BETWEEN_SCANS);
+        assertWithinBudget(exact(scans, "long"));
+    }
+
+    @Test
     void aScanGoesOnWhenItsGroupsAreDividedAndTheHalvesMoveApart() {
         Seeds.run(20, seed -> {
             SimulatedScans scans = new SimulatedScans(seed, seed % 2 == 0 ? Branching.FLAT : new Branching(1, 3));

@@ -81,6 +81,8 @@ final class SimulatedScans {
     final Map<String, Integer> coldRequests = new HashMap<>();
     /** The chance that a worker stops after each row, and that it has dropped a fragment that it kept. */
     double fickleness;
+    /** So many of the next requests are never answered, by nodes that answer all else. */
+    int requestsToLose;
     /** A planted bug: workers leave out the last write of the cut. */
     boolean rewindsTooFar;
 
@@ -162,6 +164,10 @@ final class SimulatedScans {
         Transport.Handler<ScanRequest, ScanReply> handler = (_, request) -> {
             requestsByNode.merge(name, 1, Integer::sum);
             CompletableFuture<ScanReply> reply = new CompletableFuture<>();
+            if (requestsToLose > 0) {
+                requestsToLose--;
+                return reply;
+            }
             boolean forgotten = request.fragment().isEmpty() && (!kept.contains(request.scan()) || fickle());
             kept.add(request.scan());
             boolean cold = coldRequests.merge(name, -1, Integer::sum) >= 0;
