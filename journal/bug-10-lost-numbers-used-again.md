@@ -22,12 +22,16 @@ restart, a lone replica serves queries only from the first cut on, and not at al
 **Attacked.** Someone else gave two of three voters old disks, and paused the metadata so that no verdict came. The third voter, and in another run a learner, answered 1001 at a cut whose sum
 was 11 (`repro/old_disks_serve_an_earlier_cut.py`). By reading, a held cut could be served so after the verdict too. Now every replica waits for a cut from after its process began, and from after any
 recovery election that it lived through. A learner tells those by its voters' new nonces. No replica serves an epoch that has lost writes. The tests are `CutServiceTest.aReplicaThatHasStarted…`, `aNodeThatNeverStopped…` and
-`LearnersTest.aReplicaThatLivedThrough…`. It costs availability: after a recovery election, an index answers again only with its next cut.
+`LearnersTest.aReplicaThatLivedThrough…`. It costs availability: after a recovery election, an index answered again only with its next cut.
 
 A further attack found that this cost is larger for an index with two copies. If one node returns and cannot open one of its groups, the other groups hold recovery elections, and no new cut can come.
-The copies that never stopped then refuse held cuts and stale reads, which f5f98ea serves (`repro/held_cut_lost_when_second_copy_half_returns.py`). That is not fixed: excusing the survivor of two voters
-would, by reading, also excuse a woken predecessor. Five plain pauses, kills and restarts in turn failed no query and lost no held cut, with two copies or three. The script of the old disks stalled where it had taken away three of the
+The copies that never stopped then refused held cuts and stale reads, which f5f98ea serves (`repro/held_cut_lost_when_second_copy_half_returns.py`). That is mended below.
+ Five plain pauses, kills and restarts in turn failed no query and lost no held cut, with two copies or three. The script of the old disks stalled where it had taken away three of the
 metadata's five voters, and the cluster was well once the paused ones went on. It now avoids those layouts, and both its forms still show the wrong answer without the fix.
 
-**What is left.** A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
+**The survivor's held cuts.** The wrong answer needs a replica that lacks a write of the cut, and is given another under its number. A replica never takes back a write, so what it
+held of a cut before the election stays right. Twice a second `CheckedShards` notes, for each replica that is beyond doubt, the lower of its newest number and the last cut's. After an election it
+serves up to there, and no further until a new cut comes. The note is of that very replica, so one that is reopened or rebuilt has none. The test is `CutServiceTest.aReplicaThatLivesThrough…`. It changes no format or message.
+
+**What is left.** A survivor that had not applied all of the last cut half a second before the election refuses that cut until the next. A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
 before the assembler hears the group. The term in which a folder of an older build was last written is not covered.

@@ -1,6 +1,10 @@
 # Bug 50: failures that the journal admitted, and nobody had staged
 
+<<<<<<< HEAD
 **It is partly open.** Four were given a script, which is expected to fail until it is fixed.
+=======
+**It is open.** What is staged below has a script that is expected to fail.
+>>>>>>> 821a190c (Wait for replicas whose replies all come late when there is no other, and record the fixes of lost cuts)
 
 **A replica that cannot write is never moved.** `replica_that_cannot_write_is_never_moved.py`. After 40 s, with `--rebuild-after 5s`, all three replicas of such a node were still on it, and health was yellow.
 Writes went on. Placement rebuilt the replicas of a node that is down, and this one is up. A limit on the size of files stands in for the full disk.
@@ -9,12 +13,6 @@ Writes went on. Placement rebuilt the replicas of a node that is down, and this 
 So its replicas move in the usual way, the metadata's too, and only where the other voters are a majority. An only replica stays. `UnwritableDiskTest` fails without that, and the script now says `ok`.
 The poll has a new field, which an older build skips. The planner still knows nothing of free space, so a node that the moves have emptied is given replicas again. A replica that fails on a disk that passes the probe is not moved.
 
-**A query that has begun to stream fails if its own node is paused.** `paused_node_fails_streaming_query.py`. After pauses of 43 and 53 s, a cursor's next fetch gave 58000, "no longer has the cut".
-A paused node renews no lease, and only a query that has given no row can [start again](tail-latency.md).
-
-**A lost request waits 15 s.** `lost_request_waits_for_its_timeout.py`. When the first request of each query is dropped, some 27 are hedged. Then `RetryBudget` is spent, and the next waits for its timeout,
-though two other replicas are idle. Its answer still comes. TCP loses no single request, so the script's relay drops them.
-
 **A replica that can answer but not call blocks an election,** if the third is down. `candidate_that_cannot_call_blocks_election.py written`. The four groups of twelve that it had led, and only those, saved no write
 until the link was mended. We take it that it had logged a write that it could not send, and so refused its vote to the shorter log. That takes two faults, and promise 6 covers one.
 
@@ -22,8 +20,9 @@ until the link was mended. We take it that it had logged a write that it could n
 
 **Not staged.**
 
-- Overloaded replicas fail queries with 58000.
 - Above 16 nodes, a broken link to the metadata's leader may not be gone round. [Bug 57](bug-57-way-round-forgotten.md) mended a part of that.
 - Never explained: [cuts of 5.3 to 7.4 s](fault-check.md), [a wiped node that was still yellow after 4.5 minutes](recovery-under-load.md), and [an index out of bounds in a divided join](protocol-review.md).
 
-**Mended.** The manual said that an index has at most 6 replicas, and that the number is fixed. It may have 63 beyond the first, and the number can be changed.
+**Mended.** [A streaming query on a paused node](bug-50-paused-streaming-query.md), [a lost request](bug-50-lost-request.md) and, in part, [overloaded replicas](bug-50-overloaded-replicas.md) have entries of their own.
+
+The manual said that an index has at most 6 replicas, and that the number is fixed. It may have 63 beyond the first, and the number can be changed.

@@ -61,8 +61,8 @@ clock that reached the assembler before the instant. `age_ms` counts from there,
 interval, and `latest` merely compares two readings of one clock.
 
 **Only old cuts are leased.** A lease on 1,656 copies for each of 300 queries a second would cost more than the
-queries. Shards keep 10 s of history unasked. A coordinator that holds a cut older than 3 s tells every node once a
-second, and the lease lapses 20 s after it stops.
+queries. Each node keeps the cuts of the last 20 s unasked. A coordinator that holds a cut older than 3 s tells every node once a
+second, and the lease lapses 20 s after it stops, [unless either is out of touch](bug-45-held-cut-lost.md).
 
 ## How we know
 

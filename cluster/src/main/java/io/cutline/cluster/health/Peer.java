@@ -29,6 +29,7 @@ public final class Peer {
             Rpc.of("peer.echo", Rpc.Lane.QUERY, Rpc.Empty.class, Rpc.Empty.class);
 
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration PATIENT_PROBE_TIMEOUT = Duration.ofSeconds(15);
     private static final long LEAST_GAP_NANOS = Duration.ofMillis(20).toNanos();
     private static final long SUSPECT_GAP_NANOS = Duration.ofMillis(100).toNanos();
     private static final long MOST_GAP_NANOS = Duration.ofMillis(500).toNanos();
@@ -67,6 +68,8 @@ public final class Peer {
     private OptionalLong askedNanos = OptionalLong.empty();
 
     private long probedNanos;
+    private long patientlyProbedNanos;
+    private long answeredLateNanos;
     private boolean probing;
     private int probesOwed;
 
@@ -86,10 +89,12 @@ public final class Peer {
         this.transport = transport;
         this.clock = clock;
         probedNanos = clock.nanoTime() - MOST_GAP_NANOS;
+        patientlyProbedNanos = probedNanos;
         heardNanos = probedNanos;
         // With a margin, for callers that read the clock before they first ask about this node.
         wellSinceNanos = clock.nanoTime() - 2 * PROBATION.toNanos();
         straggledNanos = wellSinceNanos;
+        answeredLateNanos = wellSinceNanos;
     }
 
     public synchronized boolean hasBeenWellFor(Duration time) {
@@ -258,6 +263,26 @@ public final class Peer {
     /** For a caller that is about to give up on it. This goes even if a probe is out, and counts only if it is answered. */
     public void probeAfresh() {
         transport.call(node, PROBE, Rpc.Empty.INSTANCE, PROBE_TIMEOUT);
+    }
+
+    /** For a caller that has no other node to ask. However late the answer, it shows in {@link #nanosSinceLateAnswer}. */
+    public void probePatiently() {
+        synchronized (this) {
+            if (clock.nanoTime() - patientlyProbedNanos < MOST_GAP_NANOS) {
+                return;
+            }
+            patientlyProbedNanos = clock.nanoTime();
+        }
+        transport.call(node, PROBE, Rpc.Empty.INSTANCE, PATIENT_PROBE_TIMEOUT).thenRun(this::answeredLate);
+    }
+
+    private synchronized void answeredLate() {
+        answeredLateNanos = clock.nanoTime();
+    }
+
+    /** Unlike a reply on another lane, such an answer shows that requests get through. */
+    public synchronized long nanosSinceLateAnswer() {
+        return clock.nanoTime() - answeredLateNanos;
     }
 
     private synchronized void probed(boolean answered) {

@@ -54,6 +54,10 @@ final class Attempt {
         return silentNanos;
     }
 
+    boolean isLastResort() {
+        return splits.stream().anyMatch(Split::hasAskedAllReplicas);
+    }
+
     /** The splits that no later attempt covers. */
     List<Split> unhedged() {
         return splits.stream().filter(split -> split.attempts.getLast() == this).toList();

@@ -369,9 +369,7 @@ public final class Exchange<P> implements AutoCloseable {
             }
         };
         traffic = traffic.retried();
-        boolean alive =
-                attempt.peer.unansweredNanos() < stage.limits().lostAfter().toNanos();
-        if (alive && attempt.task.extendTimeout(age(attempt))) {
+        if (!isLost(attempt, attempt.peer.unansweredNanos()) && attempt.task.extendTimeout(age(attempt))) {
             return;
         }
         if (error instanceof NoReply) {
@@ -416,7 +414,7 @@ public final class Exchange<P> implements AutoCloseable {
             return;
         }
         long silentNanos = attempt.countSilence(pausedNanos);
-        if (silentNanos > stage.limits().lostAfter().toNanos()) {
+        if (isLost(attempt, silentNanos)) {
             attempt.abandon();
             traffic = traffic.retried();
             var setback = Split.Setback.silence(now() - silentNanos, now());
@@ -431,7 +429,11 @@ public final class Exchange<P> implements AutoCloseable {
         } else {
             attempt.peer.probeIfInDoubt();
         }
-        if (silentNanos > stage.limits().hedgeAfter().toNanos() && !exchanges.health.mostAreLate()) {
+        boolean silent = silentNanos > stage.limits().hedgeAfter().toNanos();
+        if (silent && attempt.isLastResort()) {
+            attempt.peer.probePatiently();
+        }
+        if (silent && !exchanges.health.mostAreLate()) {
             stage.assign(attempt.unhedged(), this::hedge);
         } else if (patience.isPresent()) {
             hedgeOnBudget(attempt, overdue);
@@ -440,6 +442,13 @@ public final class Exchange<P> implements AutoCloseable {
             }
         }
         watchAfter(Math.clamp(age(attempt) / 2, FIRST_WATCH_NANOS / 2, SLOWEST_WATCH_NANOS), attempt);
+    }
+
+    /** A node whose replies all come late is left for any other. If there is none, it is only busy for as long as they do come. */
+    private boolean isLost(Attempt attempt, long silentNanos) {
+        long limitNanos = stage.limits().lostAfter().toNanos();
+        return silentNanos > limitNanos
+                && (attempt.peer.nanosSinceLateAnswer() > limitNanos || !attempt.isLastResort());
     }
 
     /**

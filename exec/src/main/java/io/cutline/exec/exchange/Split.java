@@ -189,6 +189,11 @@ final class Split {
         return !givenUp && !isRunningOn(node) && !setbacks.containsKey(node);
     }
 
+    /** Whether every replica has been asked, so that to give one up is a step towards failing the query. */
+    boolean hasAskedAllReplicas() {
+        return kind == Kind.GROUP && nodes.stream().noneMatch(this::isNewTo);
+    }
+
     private boolean isRunningOn(String node) {
         for (Attempt attempt : attempts) {
             if (attempt.node.equals(node)) {

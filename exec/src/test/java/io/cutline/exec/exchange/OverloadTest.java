@@ -12,6 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts calls among workers that have one core each. What is sent besides the work must not grow with their queues. */
 class OverloadTest {
@@ -95,6 +97,45 @@ class OverloadTest {
         scans.load(10, Duration.ofMillis(100));
         scans.overloaded.clear();
         assertThat(scans.finish()).allMatch(result -> result.rows().equals(SimulatedScans.ALL_ROWS));
+    }
+
+    /** Each reply comes that much later, so no probe is answered in time. */
+    @ParameterizedTest
+    @CsvSource({"1500,20", "3000,1", "6000,1", "6000,20"})
+    void replicasThatAreAllTooBusyToAnswerProbesInTimeFailNoScan(int delayMillis, int serviceSeconds) {
+        SimulatedScans scans = lateReplicas(delayMillis, serviceSeconds);
+        assertThat(scans.finish()).allSatisfy(result -> {
+            assertThat(result.failure()).isEmpty();
+            assertThat(result.rows()).isEqualTo(SimulatedScans.ALL_ROWS);
+        });
+    }
+
+    @Test
+    void lateReplicasThatFallSilentStillFailTheScanPromptly() {
+        SimulatedScans scans = lateReplicas(1500, 100);
+        scans.sim.run(Duration.ofSeconds(10));
+        SimulatedScans.members(1).forEach(node -> scans.node(node).pause());
+        long pausedNanos = scans.sim.nowNanos();
+        assertThat(scans.finish()).allSatisfy(result -> {
+            assertThat(result.failure().orElseThrow()).hasMessageContaining("no replica can serve shard");
+            assertThat(Duration.ofNanos(result.endNanos() - pausedNanos))
+                    .isBetween(Duration.ZERO, Duration.ofSeconds(10));
+        });
+    }
+
+    /** What is left of bug 50. A lost shard must fail a scan within 10 s, and until its first reply a replica looks lost. */
+    @Test
+    void expectedToFailReplicasThatSayNothingForTenSecondsFailNoScan() {
+        assertThat(lateReplicas(10_000, 1).finish())
+                .allMatch(result -> result.failure().isPresent());
+    }
+
+    private static SimulatedScans lateReplicas(int delayMillis, int serviceSeconds) {
+        SimulatedScans scans = new SimulatedScans(3);
+        scans.serviceTime = Duration.ofSeconds(serviceSeconds);
+        SimulatedScans.members(1).forEach(node -> scans.sim.network().slowDown(node, Duration.ofMillis(delayMillis)));
+        scans.load(3, Duration.ofMillis(20));
+        return scans;
     }
 
     /** Prints the tables in the journal. */
