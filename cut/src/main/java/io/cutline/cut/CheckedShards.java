@@ -6,7 +6,7 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.shard.Shard;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -45,8 +45,8 @@ final class CheckedShards implements LocalShards {
     private final Catalog catalog;
     private final CutBoard board;
     private final Map<UUID, Check> checks = new ConcurrentHashMap<>();
-    /** By identity, since a replica that is opened again or rebuilt may hold other writes. Each map is left as it was made. */
-    private volatile Map<Shard, Sound> sound = new IdentityHashMap<>();
+    /** By replica, since one that is opened again or rebuilt may hold other writes. Each map is left as it was made. */
+    private volatile Map<Shard, Sound> sound = Map.of();
 
     CheckedShards(LocalShards shards, Catalog catalog, CutBoard board) {
         this.shards = shards;
@@ -69,7 +69,7 @@ final class CheckedShards implements LocalShards {
 
     /** Notes how far each replica that is beyond doubt has come. Called from time to time, on one thread. */
     void review() {
-        Map<Shard, Sound> next = new IdentityHashMap<>();
+        Map<Shard, Sound> next = new HashMap<>();
         for (IndexInfo index : catalog.state().indices().values()) {
             for (int shard = 0; shard < index.settings().shards(); shard++) {
                 int number = shard;
@@ -88,7 +88,7 @@ final class CheckedShards implements LocalShards {
         return check(index.uuid(), index.epoch())
                 .filter(check -> check.epoch() == index.epoch())
                 .filter(check ->
-                        checked(index.uuid(), index.epoch(), shard, check).orElse(null) == replica)
+                        checked(index.uuid(), index.epoch(), shard, check).equals(Optional.of(replica)))
                 .map(check -> new Sound(
                         check.epoch(), Math.min(maxSeqNo, check.numbers().seqNos()[shard])));
     }

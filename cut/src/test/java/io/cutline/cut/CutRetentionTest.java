@@ -33,7 +33,7 @@ class CutRetentionTest {
     private long held;
 
     private long newest() {
-        return group.log().committed().size() - 1;
+        return group.log().committed().size() - 1L;
     }
 
     @BeforeEach

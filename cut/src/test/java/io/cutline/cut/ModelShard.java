@@ -18,14 +18,23 @@ final class ModelShard {
     ModelShard(CutWorld world, LongSupplier maxSeqNo) {
         this.world = world;
         shard = (Shard) Proxy.newProxyInstance(
-                Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, (_, method, arguments) -> {
-                    if (!method.getName().equals("lease")) {
-                        return maxSeqNo.getAsLong();
-                    }
-                    long untilNanos = world.sim.nowNanos() + ((Duration) arguments[2]).toNanos();
-                    leases.put(arguments[0], new Lease((Long) arguments[1], untilNanos));
-                    return null;
+                Shard.class.getClassLoader(),
+                new Class<?>[] {Shard.class},
+                (_, method, arguments) -> switch (method.getName()) {
+                    case "maxSeqNo" -> maxSeqNo.getAsLong();
+                    case "lease" -> lease(arguments[0], (Long) arguments[1], (Duration) arguments[2]);
+                    case "equals" -> isOwn(arguments[0]);
+                    default -> method.invoke(this, arguments);
                 });
+    }
+
+    @SuppressWarnings("ReferenceEquality") // This is how the proxy does equals.
+    private boolean isOwn(Object other) {
+        return other == shard;
+    }
+
+    private Lease lease(Object holder, long seqNo, Duration duration) {
+        return leases.put(holder, new Lease(seqNo, world.sim.nowNanos() + duration.toNanos()));
     }
 
     /** The lowest number that is leased just now, or the highest of all if none is. */
