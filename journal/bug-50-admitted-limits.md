@@ -1,10 +1,6 @@
 # Bug 50: failures that the journal admitted, and nobody had staged
 
-<<<<<<< HEAD
 **It is partly open.** Four were given a script, which is expected to fail until it is fixed.
-=======
-**It is open.** What is staged below has a script that is expected to fail.
->>>>>>> 821a190c (Wait for replicas whose replies all come late when there is no other, and record the fixes of lost cuts)
 
 **A replica that cannot write is never moved.** `replica_that_cannot_write_is_never_moved.py`. After 40 s, with `--rebuild-after 5s`, all three replicas of such a node were still on it, and health was yellow.
 Writes went on. Placement rebuilt the replicas of a node that is down, and this one is up. A limit on the size of files stands in for the full disk.
