@@ -47,8 +47,9 @@ class AbdicationTest {
         TestGroup.Node sick = group.node("a");
         group.assertWhole();
         CompletableFuture<Void> appliesNothing = new CompletableFuture<>();
+        var machine = sick.machine;
         Thread.ofPlatform().start(() -> {
-            synchronized (sick.machine) {
+            synchronized (machine) {
                 appliesNothing.complete(null);
                 mended.join();
             }
