@@ -110,7 +110,8 @@ public final class ClusterNode implements AutoCloseable {
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),
                 memory,
                 InstantSource.system()));
-        documents = new Documents(detours, own(new ThreadScheduler("documents")), health, catalog);
+        documents = new Documents(
+                detours, own(new ThreadScheduler("documents")), health, catalog, memory.child(MemoryUse.HTTP_REQUESTS));
         catalog.listen(discovery::update);
         catalog.listen(health::see);
         replicaManager = own(new ReplicaManager(

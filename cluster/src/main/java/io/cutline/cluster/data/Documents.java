@@ -11,6 +11,9 @@ import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.shard.Lookup;
@@ -19,6 +22,7 @@ import io.cutline.shard.WriteResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -54,11 +58,30 @@ public final class Documents {
     /** By the index's name. */
     private final Map<String, WriteWindow> windows = new ConcurrentHashMap<>();
 
+    private final WaitingRoom waiting;
+
+    /** One that belongs to no node's pool. */
     public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog) {
         this(transport, scheduler, health, catalog, Tree.DEFAULT);
     }
 
+    /** @param requests is where the callers charge what they hold while they wait */
+    public Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, ChildPool requests) {
+        this(transport, scheduler, health, catalog, Tree.DEFAULT, requests);
+    }
+
     Documents(Transport transport, Scheduler scheduler, PeerHealth health, Catalog catalog, Tree tree) {
+        this(transport, scheduler, health, catalog, tree, MemoryPool.alone(MemoryUse.HTTP_REQUESTS, Long.MAX_VALUE));
+    }
+
+    private Documents(
+            Transport transport,
+            Scheduler scheduler,
+            PeerHealth health,
+            Catalog catalog,
+            Tree tree,
+            ChildPool requests) {
+        waiting = new WaitingRoom(requests);
         Relays relays =
                 new Relays(transport, scheduler, health, catalog, tree, List.of(GroupCalls.STATUS, GroupCalls.REQUEST));
         context = new LeaderCall.Context(relays, scheduler, catalog, new LeaderCache(relays, scheduler, health));
@@ -75,11 +98,13 @@ public final class Documents {
     public void requireRoom(String index) {
         WriteWindow window = windows.get(index);
         if (window != null && !window.admits()) {
-            throw ErrorCode.OVERLOADED.error(
-                    "writes to [",
-                    index,
-                    "] arrive faster than they can be saved; nothing was applied, try again shortly");
+            throw tooFast(index);
         }
+    }
+
+    private static CutlineException tooFast(String index) {
+        return ErrorCode.OVERLOADED.error(
+                "writes to [", index, "] arrive faster than they can be saved; nothing was applied, try again shortly");
     }
 
     /** The open index of this name. Before it says INDEX_NOT_FOUND, it makes sure that this node is not merely behind. */
@@ -116,11 +141,24 @@ public final class Documents {
                     .add(new Routed(i, shard, writes.get(i)));
         }
         WriteWindow window = windows.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
-        window.bulkBegan();
+        long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
+        if (!window.admitsIfSmall(bytes, byGroup.keySet())) {
+            return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failed(tooFast(index.name()))));
+        }
+        window.bulkBegan(bytes);
+        waiting.enter();
         Bulk bulk = new Bulk(index, window, results);
-        return forEachGroup(index, group -> sendFrom(0, bulk, group, byGroup.getOrDefault(group.id(), List.of())))
-                .whenComplete((_, _) -> window.bulkEnded())
+        return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
+                .whenComplete((_, _) -> {
+                    window.bulkEnded(bytes);
+                    waiting.leave();
+                })
                 .thenApply(_ -> Arrays.asList(results));
+    }
+
+    private static WriteResult failed(Throwable failure) {
+        CutlineException coded = CutlineException.of(failure);
+        return new WriteResult.Failed(coded.code(), coded.getMessage());
     }
 
     private record Bulk(IndexInfo index, WriteWindow window, WriteResult[] results) {}
@@ -129,6 +167,16 @@ public final class Documents {
 
     /** Some of one bulk's writes to one group, in the bulk's order. */
     private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
+
+    private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
+        if (writes.isEmpty() || !waiting.isCrowded() || !bulk.window().pilesUpAt(group.id())) {
+            return sendFrom(0, bulk, group, writes);
+        }
+        WriteResult refused = new WriteResult.Failed(
+                ErrorCode.OVERLOADED, "its shard does not answer, and too many writes wait already; try again later");
+        writes.forEach(routed -> bulk.results()[routed.position()] = refused);
+        return CompletableFuture.completedFuture(null);
+    }
 
     /** Sends one entry's worth, and the rest when that is done. */
     private CompletableFuture<Void> sendFrom(int start, Bulk bulk, GroupInfo group, List<Routed> writes) {
@@ -151,8 +199,7 @@ public final class Documents {
                 .handle((written, failure) -> {
                     sent.ended(failure == null);
                     if (failure != null) {
-                        CutlineException coded = CutlineException.of(failure);
-                        WriteResult failed = new WriteResult.Failed(coded.code(), coded.getMessage());
+                        WriteResult failed = failed(failure);
                         writes.subList(start, writes.size()).forEach(routed -> results[routed.position()] = failed);
                         return writes.size();
                     }

@@ -1,9 +1,11 @@
 package io.cutline.cluster.data;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -14,6 +16,8 @@ import java.util.function.LongSupplier;
  * <p>It takes everything until writes queue. From then on it keeps no more under way to a group than that group has answered in
  * the last {@link #WAIT_NANOS}, so by Little's law a write that is taken waits about that long, whatever is offered. A group that
  * has stopped answering has a fault, which refusing others' writes would not mend, and is left out.
+ *
+ * <p>A small bulk, or a single write, costs by its number and not by its bytes. So those are also counted, and judged apart.
  */
 final class WriteWindow {
     private static final long WAIT_NANOS = Duration.ofMillis(700).toNanos();
@@ -35,8 +39,11 @@ final class WriteWindow {
     /** A few clients that each wait for their answer slow down by themselves, however large their bulks. */
     private static final int ALWAYS_BULKS = 16;
 
-    /** More than is under way on a slow link at ordinary rates. */
+    /** More than is under way on a slow link at ordinary rates. In a flood less is kept, since on a slow node this is seconds of work. */
     private static final long ALWAYS_BYTES = 2 << 20;
+
+    /** What a large pool of connections has under way. A bulk is small if so many like it would not come to {@link #ALWAYS_BYTES}. */
+    private static final int ALWAYS_SMALL_BULKS = 256;
 
     private static final class Group {
         /** The oldest first. */
@@ -51,6 +58,12 @@ final class WriteWindow {
 
         /** Whether a bulk was refused at or since its last answer. */
         boolean flooded;
+
+        /** Whether a write has been given up on, and there has been no answer since well before that. */
+        boolean lost;
+
+        /** Present while every answer is late: when the first of those came. */
+        OptionalLong lateSinceNanos = OptionalLong.empty();
 
         Group(long now) {
             answeredNanos = now;
@@ -69,13 +82,31 @@ final class WriteWindow {
         }
 
         boolean hasStopped(long now) {
-            return silenceNanos(now) >= (flooded ? STOPPED_IN_FLOOD_NANOS : STOPPED_NANOS);
+            return lost || silenceNanos(now) >= (flooded ? STOPPED_IN_FLOOD_NANOS : STOPPED_NANOS);
         }
 
         /** Whether its writes are late because there are too many, and not merely because its leader is being replaced. */
         boolean isQueueing(long now) {
             return waitNanos(now) > LATE_NANOS
                     && (silenceNanos(now) < LATE_NANOS || bytesUnderWay > WINDOWS_IN_A_FAILOVER * windowBytes);
+        }
+
+        /** Whether it goes on answering late. The few bytes of small writes that a failover gathers are answered all at once. */
+        boolean staysLate() {
+            return answeredNanos - lateSinceNanos.orElse(answeredNanos) > LATE_NANOS;
+        }
+
+        boolean isFull(long now) {
+            return bytesUnderWay > windowAt(now);
+        }
+
+        void answered(Sent sent, long now) {
+            windowBytes = windowAt(now) + sent.bytes;
+            answeredNanos = now;
+            lost = false;
+            lateSinceNanos = now - sent.sentNanos > LATE_NANOS
+                    ? OptionalLong.of(lateSinceNanos.orElse(now))
+                    : OptionalLong.empty();
         }
     }
 
@@ -95,11 +126,12 @@ final class WriteWindow {
                 boolean wasUnderWay = group.underWay.remove(this);
                 assert wasUnderWay;
                 group.bytesUnderWay -= bytes;
+                long now = clock.getAsLong();
                 if (answered) {
-                    long now = clock.getAsLong();
-                    group.windowBytes = group.windowAt(now) + bytes;
-                    group.answeredNanos = now;
+                    group.answered(this, now);
                     group.flooded = isFlooded(now);
+                } else {
+                    group.lost |= Math.min(now - sentNanos, now - group.answeredNanos) >= STOPPED_IN_FLOOD_NANOS;
                 }
             }
         }
@@ -108,6 +140,7 @@ final class WriteWindow {
     private final LongSupplier clock;
     private final Map<UUID, Group> groups = new HashMap<>();
     private int bulks;
+    private int smallBulks;
     private long floodUntilNanos;
 
     WriteWindow(LongSupplier clock) {
@@ -125,10 +158,10 @@ final class WriteWindow {
         for (Group group : groups.values()) {
             if (!group.hasStopped(now)) {
                 bytes += group.bytesUnderWay;
-                full |= (isFlooded(now) || group.isQueueing(now)) && group.bytesUnderWay > group.windowAt(now);
+                full |= (isFlooded(now) || group.isQueueing(now)) && group.isFull(now);
             }
         }
-        if (!full || bytes < ALWAYS_BYTES) {
+        if (!full || (bytes < ALWAYS_BYTES && !isFlooded(now))) {
             return true;
         }
         floodUntilNanos = now + FLOOD_NANOS;
@@ -136,17 +169,42 @@ final class WriteWindow {
         return false;
     }
 
+    /** For a bulk of this size to these groups, whether or not {@link #admits} was asked. Only a small one can be refused here. */
+    synchronized boolean admitsIfSmall(long bytes, Collection<UUID> to) {
+        long now = clock.getAsLong();
+        return !isSmall(bytes)
+                || smallBulks < ALWAYS_SMALL_BULKS
+                || to.stream()
+                        .map(groups::get)
+                        .noneMatch(group ->
+                                group != null && group.staysLate() && group.isFull(now) && !group.hasStopped(now));
+    }
+
+    /** Whether this group has stopped, and more than a little waits for it. */
+    synchronized boolean pilesUpAt(UUID id) {
+        Group group = groups.get(id);
+        return group != null
+                && (group.underWay.size() >= ALWAYS_BULKS || group.bytesUnderWay >= ALWAYS_BYTES)
+                && group.hasStopped(clock.getAsLong());
+    }
+
+    private static boolean isSmall(long bytes) {
+        return bytes < ALWAYS_BYTES / ALWAYS_SMALL_BULKS;
+    }
+
     private boolean isFlooded(long now) {
         return now - floodUntilNanos < 0;
     }
 
-    synchronized void bulkBegan() {
+    synchronized void bulkBegan(long bytes) {
         bulks++;
+        smallBulks += isSmall(bytes) ? 1 : 0;
     }
 
-    synchronized void bulkEnded() {
+    synchronized void bulkEnded(long bytes) {
         assert bulks > 0;
         bulks--;
+        smallBulks -= isSmall(bytes) ? 1 : 0;
     }
 
     synchronized boolean isIdle() {

@@ -10,6 +10,9 @@ import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
+import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.shard.Version;
 import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
@@ -23,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,11 +54,15 @@ class WriteFloodTest {
 
     private final Simulation sim = new Simulation(1);
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
+    private final ChildPool requests = MemoryPool.alone(MemoryUse.HTTP_REQUESTS, 120 << 20);
+    private int slowness = 1;
     private SimNode door;
     private Documents documents;
 
     private static final class Tally {
         final List<Duration> waits = new ArrayList<>();
+        int sent;
+        int ended;
         int refused;
 
         long answeredWithin(Duration limit) {
@@ -72,7 +81,11 @@ class WriteFloodTest {
         }
         door = sim.start("door");
         documents = new Documents(
-                door, door, new PeerHealth(door, door), new FixedCatalog(ClusterState.EMPTY.withIndex(INDEX)));
+                door,
+                door,
+                new PeerHealth(door, door),
+                new FixedCatalog(ClusterState.EMPTY.withIndex(INDEX)),
+                requests);
     }
 
     private CompletableFuture<GroupCalls.Reply> applyInTurn(SimNode node, GroupCalls.Request request) {
@@ -80,7 +93,7 @@ class WriteFloodTest {
         int writes = apply.shards().getFirst().writes().size();
         long now = node.nanoTime();
         long doneNanos = Math.max(now, busyUntilNanos.getOrDefault(node.self(), now))
-                + writes * 1_000_000_000L / WRITES_PER_SECOND_OF_A_GROUP;
+                + slowness * 1_000_000_000L * writes / WRITES_PER_SECOND_OF_A_GROUP;
         busyUntilNanos.put(node.self(), doneNanos);
         var done = new GroupCalls.Reply.Done(new GroupCalls.Result.Written(Collections.nCopies(writes, SAVED)), 0);
         CompletableFuture<GroupCalls.Reply> reply = new CompletableFuture<>();
@@ -149,13 +162,101 @@ class WriteFloodTest {
         assertThat(offer(HIGHEST_BULK_RATE / 2, 5).refused).isZero();
     }
 
-    private Tally offer(int bulksPerSecond, int seconds) {
-        Tally tally = new Tally();
-        for (int i = 0; i < bulksPerSecond * seconds; i++) {
+    @Test
+    void aFloodOfASlowClusterWaitsForNoMoreThanAFewBulks() {
+        slowness = 20;
+        offer(HIGHEST_BULK_RATE / 4, 10);
+        Tally flood = offer(HIGHEST_BULK_RATE / 4, 10);
+        sim.run(Duration.ofSeconds(10));
+        assertThat(flood.answeredWithin(Duration.ofSeconds(3)) + flood.refused).isEqualTo(10 * HIGHEST_BULK_RATE / 4);
+        assertThat(flood.waits.size()).isGreaterThan(10 * HIGHEST_BULK_RATE / slowness * 8 / 10);
+    }
+
+    @Test
+    void aFloodOfSingleWritesToOneGroupIsServedAtItsRateAndGetsNoneToTheOtherRefused() {
+        Tally other = new Tally();
+        Tally flood = offer(4 * WRITES_PER_SECOND_OF_A_GROUP, 5, tally -> {
+            sendOne(0, tally);
+            if (sim.random().nextInt(100) == 0) {
+                sendOne(1, other);
+            }
+        });
+        sim.run(Duration.ofSeconds(4));
+
+        assertThat(flood.answeredWithin(Duration.ofSeconds(4)) + flood.refused).isEqualTo(flood.sent);
+        assertThat(flood.waits.size()).isGreaterThan(5 * WRITES_PER_SECOND_OF_A_GROUP * 9 / 10);
+        assertThat(other.answeredWithin(Duration.ofMillis(100))).isEqualTo(other.sent);
+    }
+
+    @Test
+    void singleWritesAreTakenBesideAFloodOfBulks() {
+        Tally singles = new Tally();
+        offer(5 * HIGHEST_BULK_RATE, 5, tally -> {
             send(tally);
-            sim.run(Duration.ofSeconds(1).dividedBy(bulksPerSecond));
+            if (sim.random().nextInt(10) == 0) {
+                sendOne(0, singles);
+            }
+        });
+        sim.run(Duration.ofSeconds(4));
+        assertThat(singles.waits).hasSize(singles.sent);
+    }
+
+    @Test
+    void singleWritesAtAnOrdinaryRateAreTakenDuringAFailoverAndAfterIt() {
+        offer(200, 1, tally -> sendOne(0, tally));
+        busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(4).toNanos());
+        assertThat(offer(200, 8, tally -> sendOne(0, tally)).refused).isZero();
+    }
+
+    @Test
+    void writesToALostGroupDoNotTakeAllConnections() {
+        sim.node("n0").orElseThrow().pause();
+        Tally other = new Tally();
+        offer(200, 30, tally -> {
+            sendOne(0, tally);
+            sendOne(1, other);
+            assertThat(tally.sent - tally.ended).isLessThan(1100);
+        });
+        sim.run(Duration.ofSeconds(1));
+        assertThat(other.answeredWithin(Duration.ofMillis(100))).isEqualTo(other.sent);
+    }
+
+    /** Long enough for the first of them to be given up on, after which the group must not pass for one that is only late. */
+    @Test
+    void bulksThatWaitForALostGroupLeaveMemoryToOthersUntilItIsBack() {
+        SimNode lost = sim.node("n0").orElseThrow();
+        lost.pause();
+        offer(HIGHEST_BULK_RATE / 2, 10);
+        offer(HIGHEST_BULK_RATE / 2, 40, tally -> {
+            documents.requireRoom(INDEX.name());
+            send(tally);
+            assertThat(requests.usedBytes()).isLessThan(requests.limitBytes() * 3 / 4);
+        });
+
+        lost.resume();
+        offer(HIGHEST_BULK_RATE / 4, 25);
+        assertThat(offer(HIGHEST_BULK_RATE / 2, 2).refused).isZero();
+    }
+
+    private Tally offer(int bulksPerSecond, int seconds) {
+        return offer(bulksPerSecond, seconds, this::send);
+    }
+
+    private Tally offer(int perSecond, int seconds, Consumer<Tally> sender) {
+        Tally tally = new Tally();
+        for (int i = 0; i < perSecond * seconds; i++) {
+            sender.accept(tally);
+            sim.run(Duration.ofSeconds(1).dividedBy(perSecond));
         }
         return tally;
+    }
+
+    private void sendOne(int shard, Tally tally) {
+        String id = Stream.generate(() -> "id" + sim.random().nextLong())
+                .filter(drawn -> INDEX.shardOf(drawn) == shard)
+                .findFirst()
+                .orElseThrow();
+        write(List.of(new Write.Create(id, new byte[20])), tally);
     }
 
     private void send(Tally tally) {
@@ -166,14 +267,29 @@ class WriteFloodTest {
             tally.refused++;
             return;
         }
-        long sentNanos = door.nanoTime();
         List<Write> writes = IntStream.range(0, BULK)
                 .<Write>mapToObj(_ -> new Write.Create("id" + sim.random().nextLong(), SOURCE))
                 .toList();
+        write(writes, tally);
+    }
+
+    private void write(List<Write> writes, Tally tally) {
+        long sentNanos = door.nanoTime();
+        long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
+        requests.record(bytes);
+        tally.sent++;
         documents.write(INDEX, writes).thenAccept(results -> {
+            requests.release(bytes);
+            tally.ended++;
             if (results.stream().allMatch(SAVED::equals)) {
                 tally.waits.add(Duration.ofNanos(door.nanoTime() - sentNanos));
+            } else if (results.stream().anyMatch(WriteFloodTest::isRefusal)) {
+                tally.refused++;
             }
         });
+    }
+
+    private static boolean isRefusal(WriteResult result) {
+        return result instanceof WriteResult.Failed failed && failed.code() == ErrorCode.OVERLOADED;
     }
 }

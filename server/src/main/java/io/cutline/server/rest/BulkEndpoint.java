@@ -25,9 +25,6 @@ import java.util.concurrent.CompletionException;
 
 /** {@code _bulk}. Each index gets its writes in one call, and the calls run side by side. */
 public final class BulkEndpoint {
-    /** A bulk this small is taken in a flood too, like a single write: refusing it would cost nearly as much. */
-    private static final int LIGHT_BYTES = 1 << 10;
-
     private final Documents documents;
     private final CutService cuts;
 
@@ -41,14 +38,12 @@ public final class BulkEndpoint {
         router.forAnyUser().add("POST PUT", "/{index}/_bulk", this::bulk, "refresh");
     }
 
-    private Reply bulk(Request request) {
+    Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        Optional<String> judgedBy = request.body().length > LIGHT_BYTES
-                ? BulkParser.firstIndex(request.body(), request.segment("index"))
-                : Optional.empty();
-        judgedBy.ifPresent(documents::requireRoom);
-        List<BulkItem> items = BulkParser.parse(request.body(), request.segment("index"), request.memory());
+        BulkRoom room = new BulkRoom(documents, request.body().length);
+        List<BulkItem> items =
+                BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         Map<String, Part> parts = new LinkedHashMap<>();
         boolean anyInvalid = false;
         for (BulkItem item : items) {
@@ -59,8 +54,8 @@ public final class BulkEndpoint {
             }
         }
         // On a busy node hundreds of bulks can find room at once, before any of them is under way.
-        judgedBy.ifPresent(documents::requireRoom);
-        parts.forEach((name, part) -> part.send(name, request.caller()));
+        room.requireForLargeParts();
+        parts.forEach((name, part) -> part.send(name, request.caller(), room));
         parts.values().forEach(part -> part.results.join());
         List<IndexInfo> written =
                 parts.values().stream().flatMap(part -> part.index.stream()).toList();
@@ -117,9 +112,10 @@ public final class BulkEndpoint {
         private CompletableFuture<List<WriteResult>> results;
         private int reported;
 
-        void send(String name, Caller caller) {
+        void send(String name, Caller caller, BulkRoom room) {
             try {
                 caller.require(Right.WRITE, name);
+                room.requireIfSmallPart(name);
                 index = Optional.of(documents.resolve(name).join());
                 results = documents.write(index.get(), writes).exceptionally(this::allFailed);
             } catch (CutlineException | CompletionException e) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Cuts NDJSON into items, parsing the action lines only.
@@ -37,31 +38,27 @@ final class BulkParser {
         this.defaultIndex = defaultIndex;
     }
 
-    /** @param defaultIndex for actions that name none. May be null */
-    static List<BulkItem> parse(byte[] body, String defaultIndex, Budget.Share memory) {
+    /**
+     * @param defaultIndex for actions that name none. May be null
+     * @param tally is told each valid item's index and bytes as it is read, and may throw to spare the rest
+     */
+    static List<BulkItem> parse(byte[] body, String defaultIndex, Budget.Share memory, ObjIntConsumer<String> tally) {
         BulkParser parser = new BulkParser(body, defaultIndex);
         List<BulkItem> items = new ArrayList<>();
         while (parser.nextLine()) {
             if (!parser.lineIsBlank()) {
                 memory.grow(ITEM_OVERHEAD_BYTES);
+                int start = parser.lineStart;
                 items.add(parser.item());
+                if (items.getLast() instanceof BulkItem.Valid valid) {
+                    tally.accept(valid.index(), parser.lineEnd - start);
+                }
             }
         }
         if (items.isEmpty()) {
             throw ErrorCode.BAD_REQUEST.error("the bulk request holds no actions");
         }
         return items;
-    }
-
-    /** The index of the first item, at the cost of that item alone. Empty if it is faulty. */
-    static Optional<String> firstIndex(byte[] body, String defaultIndex) {
-        BulkParser parser = new BulkParser(body, defaultIndex);
-        while (parser.nextLine()) {
-            if (!parser.lineIsBlank()) {
-                return parser.item() instanceof BulkItem.Valid valid ? Optional.of(valid.index()) : Optional.empty();
-            }
-        }
-        return Optional.empty();
     }
 
     private BulkItem item() {

@@ -73,7 +73,8 @@ class BulkParserTest {
     }
 
     private static List<String> parse(String body) {
-        return BulkParser.parse(body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare())
+        return BulkParser.parse(
+                        body.getBytes(StandardCharsets.UTF_8), "default", new Budget(1 << 20).newShare(), (_, _) -> {})
                 .stream()
                 .map(item -> switch (item) {
                     case BulkItem.Valid valid ->

@@ -1,0 +1,111 @@
+package io.cutline.server.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.cutline.cluster.data.Documents;
+import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.state.Catalog;
+import io.cutline.cluster.state.ClusterState;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
+import io.cutline.core.access.Caller;
+import io.cutline.core.data.Mapping;
+import io.cutline.server.http.Json;
+import io.cutline.server.http.Reply;
+import io.cutline.server.http.Request;
+import io.cutline.server.net.Budget;
+import io.cutline.shard.Write;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** One index is flooded. The catalog then forgets every index, so that an item that finds room is answered at once, with 404. */
+class BulkEndpointTest {
+    private static final IndexInfo FLOODED = new IndexInfo(
+            "flooded",
+            new UUID(0, 0),
+            0,
+            true,
+            new IndexSettings(1, 0, 1),
+            Mapping.EMPTY,
+            List.of(new GroupInfo(new UUID(1, 0), 0, 1, List.of("away"), List.of("away"))));
+
+    private ClusterState known = ClusterState.EMPTY.withIndex(FLOODED);
+    private BulkEndpoint endpoint;
+
+    @BeforeEach
+    void flood() {
+        Simulation sim = new Simulation(1);
+        SimNode door = sim.start("door");
+        Documents documents = new Documents(door, door, new PeerHealth(door, door), new Catalog() {
+            @Override
+            public ClusterState state() {
+                return known;
+            }
+
+            @Override
+            public CompletableFuture<ClusterState> sync() {
+                return CompletableFuture.completedFuture(known);
+            }
+        });
+        for (int i = 0; i < 20; i++) {
+            documents.write(FLOODED, List.of(new Write.Create("id" + i, new byte[200_000])));
+        }
+        sim.run(Duration.ofMillis(500));
+        known = ClusterState.EMPTY;
+        endpoint = new BulkEndpoint(documents, null);
+    }
+
+    @Test
+    void aBulkIsRefusedWhereverItsManyItemsForAFloodedIndexLie() {
+        for (int before : List.of(0, 1, 500)) {
+            assertThatThrownBy(() -> statuses(items("calm", before) + items("flooded", 500)))
+                    .isInstanceOfSatisfying(
+                            CutlineException.class,
+                            refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED));
+        }
+    }
+
+    @Test
+    void aSmallPartForAFloodedIndexIsRefusedAlone() throws IOException {
+        List<String> statuses = statuses(items("flooded", 30) + items("calm", 1000));
+        assertThat(statuses.subList(0, 30)).containsOnly("429");
+        assertThat(statuses.subList(30, 1030)).containsOnly("404");
+    }
+
+    @Test
+    void oneItemForAFloodedIndexIsTakenLikeASingleWrite() throws IOException {
+        assertThat(statuses(items("flooded", 1) + items("calm", 500))).containsOnly("404");
+    }
+
+    private static String items(String index, int count) {
+        return "{\"index\":{\"_index\":\"%s\"}}\n{\"k\":1234567890}\n"
+                .formatted(index)
+                .repeat(count);
+    }
+
+    private List<String> statuses(String body) throws IOException {
+        Budget.Share memory = new Budget(1 << 20).newShare();
+        Reply reply = endpoint.bulk(
+                new Request(Map.of(), body.getBytes(StandardCharsets.UTF_8), memory, null, Caller.UNRESTRICTED, false));
+        StringWriter text = new StringWriter();
+        try (JsonGenerator json = Json.MAPPER.createGenerator(text)) {
+            ((Reply.Streamed) reply).body().write(json);
+        }
+        return Json.MAPPER.readTree(text.toString()).findValuesAsText("status");
+    }
+}
