@@ -34,4 +34,4 @@ read from the log a second time, and an update reads its old document twice. Wha
 
 **Attacked.** Someone who had not written the fix wrote wide texts, rewrites and deletes to 48 groups on three nodes of 512 MB, through seven kills and pauses, two of all nodes at once. All 9,785 acknowledged
 writes held, and no node ended by itself. But ordinary work does wait. While three clients sent texts of 15 MB without a stop, another index that took bulks of text
-had its flushes queue behind theirs. Its single writes and `GET`s waited up to 9 s, and up to 4% got 429. Queries were not delayed. That is not fixed.
+had its flushes queue behind theirs. Its single writes and `GET`s waited up to 9 s, and up to 4% got 429. Queries were not delayed. Such flushes now [have a queue of their own](bug-27-ordinary-writes-end-nodes.md#waiting-behind-wide-texts).

@@ -34,6 +34,17 @@ lags is fed from disk. No format or protocol changed.
 All three scripts say `ok`. With the logs' budget set to nothing, so that files were closed several times a second, the fault check found no violation
 in one untimed run of five faults.
 
+## Waiting behind wide texts
+
+`wide_texts_hold_up_other_writes.py`. The [turns that bound the memory of flushes](bug-22-wide-documents-end-every-start.md) have a lane for small jobs, but an ordinary full
+memtable is not small. So it queued behind every text of 15 MB, each of which takes seconds, and its writers soon had to wait for it. The two threads that flush in the background could both be in that queue too.
+
+A memtable with a document of over 2 MB now waits in a queue of its own (`Turns.takeAside`), on threads of its own. Both new cases in `FlushMemoryTest` fail without that.
+In one run each, on busy cores, the slowest ordinary write took 20 s before, when two got 503, and 2.4 s after, when none failed.
+
+The cost: a wide flush and an ordinary one can now run together, so the wide one is charged to the pool in full, and caches give way by a tenth of the pool more. Of the wide texts, 9 of 15 were saved in time before, and 6 of 14 after.
+Ordinary flushes of different indices still wait for one another, and wide writes can still fill a leader's `writes`, which neither run showed.
+
 ## What is left
 
 The two budgets are bounded, but lie in the heap's slack. Each group still has its own threads, a direct buffer of 256 KB, and Ratis's index of its log, so an index

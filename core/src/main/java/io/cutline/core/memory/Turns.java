@@ -20,6 +20,7 @@ public final class Turns {
     private final int laneBytes;
     private final Semaphore small;
     private final Semaphore large;
+    private final Semaphore aside = new Semaphore(1, true);
 
     public Turns(MemoryPool memory) {
         pool = memory.child(MemoryUse.WIDE_DOCUMENTS);
@@ -32,6 +33,14 @@ public final class Turns {
     public Turn take(long bytes) {
         Turn turn = new Turn();
         turn.growTo(bytes);
+        return turn;
+    }
+
+    /** For a job that would keep even large ones waiting too long. Such jobs run one at a time, in no lane, and are charged in full. */
+    public Turn takeAside(long bytes) {
+        Turn turn = new Turn();
+        turn.enter(aside, 1);
+        turn.charge(bytes);
         return turn;
     }
 
@@ -50,11 +59,15 @@ public final class Turns {
             }
             if (lane.equals(small)) {
                 close();
-                lane = bytes <= laneBytes / SMALL_JOBS_PER_LANE ? small : large;
-                permits = (int) Math.min(bytes, laneBytes);
-                lane.acquireUninterruptibly(permits);
+                enter(bytes <= laneBytes / SMALL_JOBS_PER_LANE ? small : large, (int) Math.min(bytes, laneBytes));
             }
             charge(bytes - permits - chargedBytes);
+        }
+
+        private void enter(Semaphore into, int count) {
+            lane = into;
+            permits = count;
+            lane.acquireUninterruptibly(count);
         }
 
         private void charge(long bytes) {

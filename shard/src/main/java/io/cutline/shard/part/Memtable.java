@@ -25,6 +25,9 @@ import org.apache.lucene.util.BytesRef;
 public final class Memtable extends Part {
     private static final int BYTES_PER_ENTRY = 80;
 
+    /** A few documents of this size can take seconds to flush. */
+    private static final int WIDE_BYTES = 2 << 20;
+
     /** A row's number, or the complement of a place in {@code tombstones}. */
     private final IdTable newest = new IdTable(entry -> entry(entry).idBytes());
 
@@ -37,6 +40,8 @@ public final class Memtable extends Part {
     private volatile Mapping mapping = Mapping.EMPTY;
     /** Without the indices of terms, which keep their own count. */
     private volatile long bytes;
+
+    private volatile boolean wide;
 
     public Memtable(ColumnCache cache, int shard, MappingHistory history) {
         super(cache, shard, history);
@@ -52,6 +57,9 @@ public final class Memtable extends Part {
         }
         documents[row] = document;
         rows = row + 1;
+        if (document.sizeInBytes() > WIDE_BYTES) {
+            wide = true;
+        }
         enter(document, row);
     }
 
@@ -73,6 +81,10 @@ public final class Memtable extends Part {
 
     private static Newest.Tombstone unpack(Document tombstone) {
         return new Newest.Tombstone(tombstone.version(), tombstone.id(), (Long) tombstone.value(0));
+    }
+
+    public boolean hasWideDocument() {
+        return wide;
     }
 
     /** About how much heap the writes take. 0 only if there is none. */

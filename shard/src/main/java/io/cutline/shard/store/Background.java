@@ -6,6 +6,9 @@ interface Background extends AutoCloseable {
 
     void flush(Runnable task);
 
+    /** For memtables with wide documents, whose wait for one another must not take the threads of other flushes. */
+    void flushWide(Runnable task);
+
     /** Apart from flushes, which must not wait behind a long merge. */
     void merge(Runnable task);
 

@@ -9,6 +9,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 final class BackgroundThreads implements Background {
     private final ThreadScheduler clock = new ThreadScheduler("shard-clock");
     private final ExecutorService flushes = pool("shard-flush-");
+    private final ExecutorService wideFlushes = pool("shard-flush-wide-");
     private final ExecutorService merges = pool("shard-merge-");
 
     @Override
@@ -22,6 +23,11 @@ final class BackgroundThreads implements Background {
     }
 
     @Override
+    public void flushWide(Runnable task) {
+        wideFlushes.execute(task);
+    }
+
+    @Override
     public void merge(Runnable task) {
         merges.execute(task);
     }
@@ -30,6 +36,7 @@ final class BackgroundThreads implements Background {
     public void close() {
         clock.close();
         flushes.shutdown();
+        wideFlushes.shutdown();
         merges.shutdown();
     }
 

@@ -227,7 +227,9 @@ final class LuceneShard implements Shard, LiveShard {
 
     private void queueFlush() {
         if (flushQueued.compareAndSet(false, true)) {
-            inBackground(workshop.background()::flush, this::flush, () -> flushQueued.set(false));
+            Background background = workshop.background();
+            Executor threads = state.hasWideDocumentToFlush() ? background::flushWide : background::flush;
+            inBackground(threads, this::flush, () -> flushQueued.set(false));
         }
     }
 

@@ -105,7 +105,8 @@ final class SegmentWriter implements Closeable {
 
     /** Writes it as one segment or more, once it is this shard's turn. */
     void add(Memtable memtable) throws IOException {
-        try (Turns.Turn _ = flushes.take(memtable.bytesToFlush(bufferBytes))) {
+        long bytes = memtable.bytesToFlush(bufferBytes);
+        try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
             for (var entries = memtable.toLucene(); entries.hasNext(); ) {
                 writer.addDocument(entries.next());
             }

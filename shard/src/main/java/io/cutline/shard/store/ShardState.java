@@ -72,6 +72,10 @@ final class ShardState {
         return bytes;
     }
 
+    boolean hasWideDocumentToFlush() {
+        return view.memtables().stream().anyMatch(Memtable::hasWideDocument);
+    }
+
     synchronized List<WriteResult> apply(Shard.Stamp stamp, Mapping mapping, List<Write> writes, Turns.Turn turn)
             throws IOException {
         requireOpen();

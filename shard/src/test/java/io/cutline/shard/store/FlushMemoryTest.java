@@ -91,6 +91,33 @@ class FlushMemoryTest {
     }
 
     @Test
+    void aFullMemtableOfShortTextsIsFlushedWhileWideDocumentsWaitForOneAnother() throws Exception {
+        List<Shard> shards = open(3);
+        for (int version = 0; version < 50; version++) {
+            apply(shards.get(2), words("d" + version, version, 1000));
+        }
+        diskWorks = new CompletableFuture<>();
+
+        for (Shard shard : shards.subList(0, 2)) {
+            runUntilItWaits(() -> apply(shard, words("d", 0, 200_000)));
+        }
+        assertThat(atDisk).hasValue(1);
+        runUntilItWaits(shards.get(2)::commit);
+        assertThat(atDisk).hasValue(2);
+
+        finish();
+    }
+
+    @Test
+    void aWideDocumentTakesNoneOfTheThreadsThatFlushOthers() throws IOException {
+        Limits roomy = new Limits(pool, 4 * MEMTABLE_BYTES, Duration.ofHours(1));
+        try (var other = new LuceneShardStore(roomy, background::nanoTime, background, LuceneShardStore::map)) {
+            apply(OneShard.open(other, folder), words("d", 0, 400_000));
+            assertThat(background.wideFlushes()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void aTinyUpdateOfAWideDocumentWaitsUntilAnotherHasBeenFlushed() throws Exception {
         List<Shard> shards = open(2);
         for (Shard shard : shards) {

@@ -2,12 +2,14 @@ package io.cutline.shard.store;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A background with no threads, and the clock that goes with it. Nothing happens until the test says so. */
 final class ManualBackground implements Background {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong nanos = new AtomicLong(Long.MAX_VALUE - 30_000_000_000L);
+    private final AtomicInteger wideFlushes = new AtomicInteger();
     private Runnable tick;
 
     long nanoTime() {
@@ -44,6 +46,16 @@ final class ManualBackground implements Background {
     @Override
     public void flush(Runnable task) {
         tasks.add(task);
+    }
+
+    @Override
+    public void flushWide(Runnable task) {
+        wideFlushes.incrementAndGet();
+        tasks.add(task);
+    }
+
+    int wideFlushes() {
+        return wideFlushes.get();
     }
 
     @Override
