@@ -9,8 +9,8 @@ And a group that has stopped is left out of the window, so nothing bounded what 
 **The fix.**
 
 - `BulkRoom` counts a bulk's bytes by index as it is parsed. An index that comes to a sixteenth of the bulk is asked at once, and again at the end, and refuses the whole. One with a smaller part refuses only its own items.
-- Writes of under 8 KB in all are judged by number too. Once 256 are under way to an index, one is refused if its own group has gone on answering late and has more under way than its window. A failover's backlog is
-  answered all at once, so it does not count.
+- Writes of under 8 KB in all are judged by number too. Once 1,024 are under way to an index, or 256 during a flood, one is refused if its own group has gone on answering late and has more under way than its window. A failover's backlog is
+  answered all at once, so it does not count. A first version began at 256, and `ResendSimulationTest` showed that one fault after another then got ordinary writes refused.
 - When a node's `WaitingRoom` is crowded, with 1,024 writes or two thirds of `http_requests`, further items for a stopped group get 429 at once, and the rest of their bulk is written. A group whose writes have been given up on stays stopped until it answers.
 - A flood is still not declared below 2 MB under way, but that much is no longer kept during one. On slow cores it was 3 s of work, and seed 42 failed by that: 5.7 s at p99, where 4 are allowed.
 

@@ -45,6 +45,9 @@ final class WriteWindow {
     /** What a large pool of connections has under way. A bulk is small if so many like it would not come to {@link #ALWAYS_BYTES}. */
     private static final int ALWAYS_SMALL_BULKS = 256;
 
+    /** It takes this many to begin a flood, since one fault after another can keep a group late at an ordinary rate. */
+    private static final int FLOOD_OF_SMALL_BULKS = 1024;
+
     private static final class Group {
         /** The oldest first. */
         final SequencedSet<Sent> underWay = new LinkedHashSet<>();
@@ -164,20 +167,28 @@ final class WriteWindow {
         if (!full || (bytes < ALWAYS_BYTES && !isFlooded(now))) {
             return true;
         }
-        floodUntilNanos = now + FLOOD_NANOS;
-        groups.values().forEach(group -> group.flooded |= !group.hasStopped(now));
+        noteRefusal(now);
         return false;
     }
 
     /** For a bulk of this size to these groups, whether or not {@link #admits} was asked. Only a small one can be refused here. */
     synchronized boolean admitsIfSmall(long bytes, Collection<UUID> to) {
         long now = clock.getAsLong();
-        return !isSmall(bytes)
-                || smallBulks < ALWAYS_SMALL_BULKS
-                || to.stream()
-                        .map(groups::get)
-                        .noneMatch(group ->
-                                group != null && group.staysLate() && group.isFull(now) && !group.hasStopped(now));
+        if (!isSmall(bytes) || smallBulks < (isFlooded(now) ? ALWAYS_SMALL_BULKS : FLOOD_OF_SMALL_BULKS)) {
+            return true;
+        }
+        boolean full = to.stream()
+                .map(groups::get)
+                .anyMatch(group -> group != null && group.staysLate() && group.isFull(now) && !group.hasStopped(now));
+        if (full) {
+            noteRefusal(now);
+        }
+        return !full;
+    }
+
+    private void noteRefusal(long now) {
+        floodUntilNanos = now + FLOOD_NANOS;
+        groups.values().forEach(group -> group.flooded |= !group.hasStopped(now));
     }
 
     /** Whether this group has stopped, and more than a little waits for it. */
