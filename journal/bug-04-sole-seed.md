@@ -16,9 +16,12 @@ each node all the others as seeds at every start, and says so with a hidden flag
 **The cost.** Growing a single node that was started by hand takes one restart of it. Several nodes can no longer be started with one seed between them,
 which the manual already advised against.
 
-**What is left.** A cluster that grew from one seed before this fix is not stopped. It still warns in its logs, and is at risk until its founder gets more seeds.
-So is one whose operator takes the other seeds out again, or brings a node back with its folder to a cluster that has shrunk to one seed.
-`OnlyVoterTest.expectedToFailASoleSeed…` asserts that loss. Its old disk and flags are those of a single node of that build, so no fix lets every such folder open under the flags that it had.
+**Clusters that had grown already.** At first these only warned in their logs. Now a node that is its own only seed, and whose disk names other voters, refuses to start. It opens no replica, and prints the
+`--seeds` to give. So the upgrade changes its flags while its disk is still current, and an old disk is found out from then on. The same stops an operator who takes the other seeds out again.
+`OnlyVoterTest.aSoleSeedOfAGrownCluster…` goes the whole way, from the refusal to an old disk that waits, and fails without it. The cost is that such a folder of f5f98ea needs new flags, and that nothing else opens it.
+
+**What is left.** The seed's first start on this build may itself be on the old disk, with the others down. Its disk, flags and network are then those of a single node that is upgraded, which must go on, so it cannot
+be told apart (`OnlyVoterTest.expectedToFailASoleSeed…`). A node learns that it is its only seed by greeting itself, so if that first greeting times out and the others let it join at once, that start is not refused.
 
 **Attacked.** Someone who had not written the fix found three things.
 

@@ -160,7 +160,7 @@ Still open from this reading:
 
 - A sole seed with a disk from its time alone, started while every other node is down, has exactly the inputs of a one-node
   cluster's restart. No protocol can tell them apart, so what it acknowledges then is lost. (One with an empty disk used to found a
-  second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) [A sole seed now admits nobody](bug-04-sole-seed.md), so this is left only to clusters that grew earlier.
+  second cluster. [Founding is now the operator's act](forming-a-cluster.md#founding-is-the-operators-act).) [A sole seed now admits nobody](bug-04-sole-seed.md), and one that grew earlier starts only with more seeds.
   Finding 15 was run with the others down. With the others running but cut off from the seed, it was not.
 - Two accepted losses of metadata, of which the second is on a copy that missed the first, skipped to the same terms and cut ids. [That is fixed](bug-15a-two-losses-of-metadata.md).
 

@@ -106,21 +106,49 @@ class OnlyVoterTest {
         }
     }
 
-    /** Bug 4, which is still open for a cluster that has several nodes and one seed. What the seed acknowledged is at least kept. */
     @Test
-    void expectedToFailASoleSeedOfAGrownClusterStillGoesOnAloneFromAnOldDisk() throws IOException {
+    void aSoleSeedOfAGrownClusterStartsOnlyWithMoreSeedsAndThenWaitsOnAnOldDisk() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
-            cluster.awaitGreen();
-            cluster.createIndex("a", 1, 2);
-            cluster.stop(0);
-            Path fromItsTimeAlone = cluster.copyDisk(0);
-            cluster.start(0, 1, 2).awaitHealth(Health.Status.YELLOW);
-            eventually().until(() -> cluster.groups("a").getFirst().members().size() == 3);
-            cluster.awaitGreen();
+            Path fromItsTimeAlone = growAsAnEarlierBuildWould(cluster);
+            cluster.write("a", 20);
+            String other = cluster.state().nodes().get("n1").transport();
+            cluster.crash(0, 1, 2);
+            assertThat(cluster.start(0).node(0).refused())
+                    .succeedsWithin(PATIENCE)
+                    .asString()
+                    .contains("its own only seed", other);
 
+            cluster.crash(0);
+            cluster.seeds(3);
+            cluster.restoreDisk(0, fromItsTimeAlone);
+            cluster.start(0);
+            throughout().until(() -> !cluster.node(0).joined().isDone());
+            cluster.start(1, 2).awaitGreen();
+            cluster.assertNothingLost("a");
+        }
+    }
+
+    /** Gives a copy of the seed's disk from its time alone. Later starts are by hand. */
+    private static Path growAsAnEarlierBuildWould(TestCluster cluster) throws IOException {
+        cluster.awaitGreen();
+        cluster.createIndex("a", 1, 2);
+        cluster.stop(0);
+        Path fromItsTimeAlone = cluster.copyDisk(0);
+        cluster.start(0, 1, 2).awaitHealth(Health.Status.YELLOW);
+        eventually().until(() -> cluster.groups("a").getFirst().members().size() == 3);
+        cluster.awaitGreen();
+        cluster.startedByHand();
+        return fromItsTimeAlone;
+    }
+
+    /** What is left of bug 4: the seed has never been told to take more seeds. What it acknowledged is at least kept. */
+    @Test
+    void expectedToFailASoleSeedWhoseFirstStartOnThisBuildIsFromAnOldDiskGoesOnAlone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).start(0)) {
+            Path fromItsTimeAlone = growAsAnEarlierBuildWould(cluster);
             cluster.crash(0, 1, 2);
             cluster.restoreDisk(0, fromItsTimeAlone);
-            cluster.startedByHand().start(0).awaitHealth(Health.Status.YELLOW);
+            cluster.start(0).awaitHealth(Health.Status.YELLOW);
             cluster.write("a", 20);
             cluster.start(1, 2).awaitGreen();
 

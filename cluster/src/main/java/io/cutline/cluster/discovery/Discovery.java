@@ -120,9 +120,11 @@ public final class Discovery implements AutoCloseable {
      * found another when told to, and what it acknowledged would be lost.
      */
     private boolean mustStayAlone() {
-        return !hasOtherSeed
-                && roster.filter(known -> known.group().hosts().equals(List.of(self.name())))
-                        .isPresent();
+        return !hasOtherSeed && roster.filter(this::isAloneIn).isPresent();
+    }
+
+    private boolean isAloneIn(Roster known) {
+        return known.group().hosts().equals(List.of(self.name()));
     }
 
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
@@ -247,12 +249,22 @@ public final class Discovery implements AutoCloseable {
         firstSeed = round.firstSeed().or(() -> firstSeed);
         hasOtherSeed = hasOtherSeed || round.hasOtherSeed();
         if (!joined) {
-            round.refusal().ifPresent(refused::complete);
+            round.refusal().or(() -> needOfSeeds(round)).ifPresent(refused::complete);
             complainOfWaiting();
         }
         if (!refused.isDone()) {
             actOn(round);
         }
+    }
+
+    /** An older build let a sole seed grow. Only more seeds make it safe to start later on a disk from its time alone. */
+    private Optional<String> needOfSeeds(DiscoveryRound round) {
+        return roster.filter(known -> !hasOtherSeed && round.everySeedAnswered() && !isAloneIn(known))
+                .map(known -> Stream.concat(Stream.of(self.transport()), known.addresses().values().stream())
+                        .distinct()
+                        .collect(Collectors.joining(",")))
+                .map(list ->
+                        "this node is its own only seed, but its cluster has grown. Start it with --seeds=" + list);
     }
 
     /** The answers of the first few seeds, and of more if this node has yet to join and none of those comes before it. */

@@ -65,7 +65,7 @@ class DiscoveryTest {
 
         Discovery discover(Node... seeds) throws IOException {
             discovery =
-                    new Discovery(info(), Stream.of(seeds).map(Node::address).toList(), false, transport, folder);
+                    new Discovery(info(), Stream.of(seeds).map(Node::address).toList(), true, transport, folder);
             return discovery;
         }
 
