@@ -10,7 +10,7 @@ would leave groups red after a plain power cut. Nor does anything follow a flaw 
 keeps a `CommitMark`: the index of the last entry that it applied, written before anyone hears of that entry. Ratis commits only what the replica has synced, so
 a log that ends before the mark is damaged. Nothing is then changed. The replica is rebuilt if its peers have every write, and otherwise stays red.
 
-The mark is never synced, as it may safely be too low. When a tail past the mark is cut off, the file is first copied to `torn-after-N` beside the log, and a warning names it.
+Among several voters the mark is not synced, as it may safely be too low. When a tail past the mark is cut off, the file is first copied to `torn-after-N` beside the log, and a warning names it.
 
 **Tests.** `DamageTest.aFlawAmongCommittedEntriesIsCorruptionAndNothingIsCutOff` flips the header, early, middle and last entries, halves the file and deletes it.
 `aTornTailIsCutOffAndFetchedAgain` has the tear. The script now finds the index red, with the reason among the health's problems.
@@ -26,4 +26,10 @@ byte). A file system that shows old data after a crash, as ext4 may with `data=w
 
 A log folder that vanished before the first checkpoint gave an empty, green index. That is damage too (`RecoveryTest.aLogThatVanishes…`).
 
-**Left.** Damage past the mark that looks like a tear, such as a sector of zeros, is cut off with the warning and the copy. If a cut held those writes, SQL then says that they are lost.
+**Damage that looks like a tear,** such as a sector of zeros, was still cut off if a power cut had also set the mark back. So a lone voter now syncs its mark before it tells anyone of an entry. Whatever it
+acknowledged lies within the mark, and a flaw there is damage, however it looks. `DamageTest.aLoneVoterSyncsItsMark…` counts the syncs, and failed without them. We did not cut real power for this.
+
+That costs a group with one voter a second sync, after the log's, for each batch of committed entries. On a busy machine, one client's median write to one node took 33 and 38 ms, against 29 and 33 ms on f5f98ea. Throughput was not timed. Groups with more voters are as they were.
+
+**Left.** With no mark, as at the first start on a folder of an older build or if the mark is damaged too, such a flaw is still cut off with the warning and the copy. Those files are byte for byte what a power cut can leave with
+nothing acknowledged, and the replica must then start (`DamageTest.expectedToFail…`). If a cut held those writes, SQL says that they are lost.

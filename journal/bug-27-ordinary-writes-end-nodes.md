@@ -51,6 +51,6 @@ The two budgets are bounded, but lie in the heap's slack. Each group still has i
 of thousands of groups can still starve a node. A projection still holds the documents that it has yet to follow, and follows late while merges have the threads.
 
 **Attacked.** Someone who had not written the fix found by reading that an early close was unsafe. As Ratis closes a file it counts every entry in it as synced, but it ignores a sync that fails, and our sync of
-the file's name is passed over. No write was seen lost. A file is now closed early only when all of it is synced, and `LogCacheTest.aFileIsNotClosedEarlyWhileItHasEntriesToSync` fails without that. Ratis's own close of a full file has the
-same flaw, and is not changed. The run with kills that [bug 22](bug-22-wide-documents-end-every-start.md) tells of ended with 1,329 of 1,396 log files under 3 MB, and lost nothing. A node that had missed 5,000 small writes
+the file's name is passed over. No write was seen lost. A file is now closed early only when all of it is synced, and `LogCacheTest.aFileIsNotClosedEarlyWhileItHasEntriesToSync` fails without that. Ratis's own close of a full file ignores
+a failed sync too, but that can lose nothing. Its writer syncs whenever its next task is not an entry, and does nothing more once that fails, so a close finds nothing left to sync (`DamageTest.aFullFileIsClosed…`). The run with kills that [bug 22](bug-22-wide-documents-end-every-start.md) tells of ended with 1,329 of 1,396 log files under 3 MB, and lost nothing. A node that had missed 5,000 small writes
 caught up under load. Power cuts were not tried. `many_groups_take_thousands_of_threads.py` shows the threads, nine for each group, and is expected to fail.

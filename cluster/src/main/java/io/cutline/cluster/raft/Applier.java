@@ -99,7 +99,7 @@ final class Applier extends BaseStateMachine {
             return () -> {};
         }
         try {
-            wiring.folder().commitMark().raise(entry.getIndex());
+            wiring.folder().markApplied(entry.getIndex(), log.get().getLastCommittedIndex());
             Object result = (flags & EntryChunk.MARKER) != 0
                     ? Long.valueOf(entry.getIndex())
                     : wiring.machine()

@@ -3,13 +3,17 @@ package io.cutline.cluster.raft;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * How far a replica's log is known to have been synced and committed. That tells a damaged log from one whose unsynced end was torn.
  *
- * <p>It may err low, and never high. So it is written in place, and never synced: a power cut leaves an older mark, or none.
+ * <p>It may err low, and never high. So it is written in place, and where peers make up for a log that is cut short it is not synced:
+ * a power cut leaves an older mark, or none.
  */
 public final class CommitMark {
     public static final long NONE = -1;
@@ -19,6 +23,7 @@ public final class CommitMark {
 
     private final Path file;
     private volatile long index = NONE;
+    private long syncedIndex = NONE;
 
     CommitMark(Path log) {
         this.file = log.resolve("committed");
@@ -56,6 +61,20 @@ public final class CommitMark {
                         .array());
             }
             index = committed;
+        }
+    }
+
+    /** As {@link #raise}, and no power cut sets it back. */
+    void raiseDurably(long committed) throws IOException {
+        if (committed > syncedIndex) {
+            raise(committed);
+            try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                channel.force(false);
+            }
+            if (syncedIndex == NONE) {
+                IOUtils.fsync(file.getParent(), true);
+            }
+            syncedIndex = committed;
         }
     }
 }

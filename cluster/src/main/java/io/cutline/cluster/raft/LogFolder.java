@@ -36,6 +36,7 @@ final class LogFolder {
     private final Path promiseFile;
     private final CommitMark commitMark;
     private volatile long promisedTerm;
+    private volatile boolean loneVoter;
     private String[] syncedNames = {};
     private long syncedIndex;
 
@@ -68,6 +69,18 @@ final class LogFolder {
 
     CommitMark commitMark() {
         return commitMark;
+    }
+
+    /**
+     * Called before anything that an entry did is told to anyone. A lone voter has the only copy, and damage to it can look just like
+     * a tear, so its mark must be on disk first. One sync serves all the entries that are committed by then.
+     */
+    void markApplied(long index, long commitIndex) throws IOException {
+        if (loneVoter) {
+            commitMark.raiseDurably(commitIndex);
+        } else {
+            commitMark.raise(index);
+        }
     }
 
     /**
@@ -168,7 +181,7 @@ final class LogFolder {
         }
         // The mark may be old or missing. To cut a voter's log makes an old disk of it, which peers make up for, if it
         // has any.
-        if (tail.filter(LogSegment.Contents::rotten).isPresent() && isLoneVoter()) {
+        if (tail.filter(LogSegment.Contents::rotten).isPresent() && loneVoter) {
             throw corrupt(segments.getLast().file() + " is damaged, and not torn, after entry " + end);
         }
         if (tail.isPresent()) {
@@ -177,10 +190,8 @@ final class LogFolder {
         return entries;
     }
 
-    private boolean isLoneVoter() throws IOException {
-        return configuration()
-                .filter(entry -> entry.getConfigurationEntry().getPeersCount() == 1)
-                .isPresent();
+    private static boolean hasOneVoter(LogEntryProto configuration) {
+        return configuration.getConfigurationEntry().getPeersCount() == 1;
     }
 
     /**
@@ -252,11 +263,13 @@ final class LogFolder {
     /** To a file of our own, so this may be called while Ratis runs. */
     void writeConfiguration(LogEntryProto entry) throws IOException {
         CheckedFile.write(votersFile, byte[].class, entry.toByteArray());
+        loneVoter = hasOneVoter(entry);
     }
 
     /** Ratis's own file has no checksum, and Ratis only logs a failure to write it, so it is made afresh from ours. */
     private void restoreConfiguration() throws IOException {
         Optional<LogEntryProto> known = configuration();
+        loneVoter = known.filter(LogFolder::hasOneVoter).isPresent();
         if (known.isPresent()) {
             CheckedFile.replace(configurationFile, known.get().toByteArray());
         } else {

@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -170,7 +171,7 @@ class DamageTest {
         }
     }
 
-    /** A power cut sets the mark back, and a folder of an older build has none. */
+    /** A folder of an older build has none. */
     @Test
     void withoutItsMarkALoneVoterStillTellsRotFromATear() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a")) {
@@ -198,6 +199,66 @@ class DamageTest {
             }
             group.start("a");
         }
+    }
+
+    @Test
+    void aLoneVoterSyncsItsMarkBeforeEachAcknowledgement() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(1, 10);
+            assertThat(syncsOf(group.log("a").root().resolve("committed"), () -> group.write(5, 1000)))
+                    .hasSizeGreaterThanOrEqualTo(5);
+        }
+    }
+
+    /** What is left of bug 5. These are the very files that a power cut could leave to an older build, with nothing acknowledged. */
+    @Test
+    void expectedToFailWithoutItsMarkALoneVoterTakesAZeroedLastSectorForATear() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(5, 1000);
+            List<String> acknowledged = group.node("a").machine.entries();
+            group.stop("a");
+            Files.delete(group.log("a").root().resolve("committed"));
+            Path tail = group.log("a").segments().getLast().file();
+            byte[] bytes = Files.readAllBytes(tail);
+            Arrays.fill(bytes, bytes.length - 512, bytes.length, (byte) 0);
+            Files.write(tail, bytes);
+
+            group.start("a");
+            group.write(1, 10);
+            assertThat(group.node("a").machine.entries()).doesNotContain(acknowledged.getLast());
+        }
+    }
+
+    /** As Ratis closes a file, it ignores a sync that fails. That is harmless only while it has synced every entry before. */
+    @Test
+    void aFullFileIsClosedWithNothingLeftToSync() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a")) {
+            group.write(1, 10);
+            List<RecordedEvent> syncs = syncsOf(group.log("a").root(), () -> {
+                group.writeAtOnce(1000);
+                group.write(3, 40 << 10);
+            });
+            assertThat(group.log("a").segments()).hasSizeGreaterThan(3);
+            assertThat(syncs.stream()
+                            .flatMap(sync -> sync.getStackTrace().getFrames().stream())
+                            .map(frame -> frame.getMethod().getType().getName()))
+                    .anyMatch(type -> type.endsWith("$WriteLog"))
+                    .noneMatch(type -> type.endsWith("$FinalizeLogSegment"));
+        }
+    }
+
+    /** Of the files at or below a path. */
+    private List<RecordedEvent> syncsOf(Path path, Runnable work) throws IOException {
+        try (Recording syncs = new Recording()) {
+            syncs.enable("jdk.FileForce").withoutThreshold().withStackTrace();
+            syncs.start();
+            work.run();
+            syncs.dump(folder.resolve("syncs.jfr"));
+        }
+        return RecordingFile.readAllEvents(folder.resolve("syncs.jfr")).stream()
+                .filter(event -> event.hasField("path")
+                        && String.valueOf(event.getString("path")).startsWith(path.toString()))
+                .toList();
     }
 
     /** A full disk leaves Ratis's file empty. */
