@@ -16,8 +16,14 @@ type to be refused, if the old one is then taken. It demands the same rows as be
 **Cost.** One more call to the metadata's leader for each change of a mapping. After an accepted loss of metadata, such a change also needs every group's leader before
 it takes effect, through a call that an older build does not serve.
 
-**What is left.** An index that an older build has already given two types for one field is not mended. A forgotten field still refuses documents that do not fit it,
-though the mapping does not show it.
+**Fields that an older build gave two types.** A column's value [follows from the source](late-fields.md), and what a shard has stored is only a faster way to it. So a shard now notes as what type it parsed each field, and reads the sources when it is asked
+for another, or when an older build's log replaces its mapping. An older build's commit names no types. If the metadata has ever had a loss accepted, such a commit's word counts for nothing, and all its rows are read from their sources.
+Three tests of `RetypedFieldTest` failed without that. We also ran the script on f5f98ea, which gave its wrong rows, and then started this build on those folders, which gave the right ones.
+
+That costs speed in those clusters, as for a field that was mapped late, until the documents are written again or restored. A commit's history has one more word for each field, which an older build skips.
+
+**What is left.** If two old disks made an older build's metadata forget the field, no accepted loss tells of it, and the values that it stored are believed (`RetypedFieldTest.expectedToFail…`). Believing none would mend that too, but would have
+every upgraded cluster parse all its sources for each column. `backup` and `restore` should mend such an index, as they copy the sources; that was not run. A forgotten field still refuses documents that do not fit it, though the mapping does not show it.
 
 **Attacked.** Old disks make the metadata forget a field with no accepted loss, and it could then be added with another type. Every change of a mapping now asks the groups first
 (`RecoveryTest.aFieldThatOldDisks…`). So it needs a leader of this build in each of the index's groups, and without one changes nothing.

@@ -7,8 +7,15 @@ import java.util.function.Consumer;
 
 /** What the shards on one node share: key dictionaries, a memory budget, and the threads that flush and merge. */
 public interface ShardStore extends AutoCloseable {
-    /** @param group is the same for shards that a node holds, and is asked to scan, together */
-    record Settings(UUID index, int group, int shard, int maxTermsCount) {}
+    /**
+     * @param group is the same for shards that a node holds, and is asked to scan, together
+     * @param retyped whether an older build may have given a field a second type, as it could once the metadata had forgotten the first
+     */
+    record Settings(UUID index, int group, int shard, int maxTermsCount, boolean retyped) {
+        public Settings(UUID index, int group, int shard, int maxTermsCount) {
+            this(index, group, shard, maxTermsCount, false);
+        }
+    }
 
     /**
      * Opens the shard in a folder, or creates it where the folder has no commit. Checks every checksum first.

@@ -87,6 +87,7 @@ public final class Change {
         }
         int position = Document.position(mapping, column.name());
         return position >= 0
+                        && MappingHistory.holds(mapping.fields().get(position).column(), column)
                 ? added.value(position)
                 : DocumentParser.readerOf(column).apply(BytesRef.deepCopyOf(added.source()).bytes);
     }

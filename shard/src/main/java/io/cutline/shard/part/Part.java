@@ -1,6 +1,7 @@
 package io.cutline.shard.part;
 
 import io.cutline.core.data.Column;
+import io.cutline.core.data.Type;
 import io.cutline.shard.column.Codes;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.ColumnSource;
@@ -56,7 +57,7 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
         if (Column.HIDDEN.contains(column)) {
             return 0;
         }
-        OptionalLong first = history.firstSeqNo(column.name());
+        OptionalLong first = history.firstSeqNo(column);
         if (first.isEmpty()) {
             return rows();
         }
@@ -66,8 +67,11 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
     /** As {@link RowValues#readText}, for {@code _id}, {@code _source} or a text or keyword field, and rows that rise. */
     public final int readText(Column column, int[] rows, int count, Object[] into, int offset, IntPredicate admits)
             throws IOException {
+        if (count == 0) {
+            return 0;
+        }
         int earlier = rowsBefore(column);
-        if (count == 0 || rows[0] >= earlier) {
+        if (rows[0] >= earlier) {
             return readStoredText(column.name(), rows, count, into, offset, admits);
         }
         Function<byte[], Object> reader = DocumentParser.readerOf(column);
@@ -80,6 +84,10 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
                 return read;
             }
             into[offset + read] = reader.apply(source);
+        }
+        // What is stored under the name may be of another type.
+        if (read == count) {
+            return read;
         }
         return read
                 + readStoredText(
@@ -114,10 +122,13 @@ public abstract sealed class Part implements ColumnSource permits Segment, Memta
             }
             return true;
         }
-        if (column.equals(Column.SOURCE) || column.fullText() || hasTerms(column.name())) {
+        if (column.equals(Column.SOURCE)
+                || column.fullText()
+                || (column.type() == Type.TEXT && hasTerms(column.name()))) {
             return false;
         }
-        return loadFromSources(column, Math.min(rows, rowsBefore(column)), into) && loadField(column, rows, into);
+        int earlier = Math.min(rows, rowsBefore(column));
+        return loadFromSources(column, earlier, into) && (earlier == rows || loadField(column, rows, into));
     }
 
     private boolean loadFromSources(Column column, int rows, Codes.Builder into) throws IOException {

@@ -65,7 +65,7 @@ final class SegmentWriter implements Closeable {
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
-        history = new MappingHistory(openedAt.mappingHistory());
+        history = new MappingHistory(openedAt.mappingHistory(), settings.retyped());
         writer = new IndexWriter(files, config());
         if (!exists) {
             try {

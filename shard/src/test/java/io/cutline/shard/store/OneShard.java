@@ -43,9 +43,13 @@ final class OneShard implements AutoCloseable {
     volatile IORunnable atNextDiskWrite;
 
     OneShard(Path folder, Limits limits) throws IOException {
+        this(folder, limits, SETTINGS);
+    }
+
+    OneShard(Path folder, Limits limits, ShardStore.Settings settings) throws IOException {
         store = new LuceneShardStore(
                 limits, background::nanoTime, background, path -> new FaultyDisk(path, this::beforeDiskWrite));
-        shard = store.open(folder, SETTINGS, failures::add);
+        shard = store.open(folder, settings, failures::add);
     }
 
     private void beforeDiskWrite() throws IOException {

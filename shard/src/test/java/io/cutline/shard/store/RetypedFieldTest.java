@@ -1,0 +1,104 @@
+package io.cutline.shard.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.data.FieldType;
+import io.cutline.core.data.Mapping;
+import io.cutline.core.expr.Expr;
+import io.cutline.shard.ScanSpec;
+import io.cutline.shard.Shard;
+import io.cutline.shard.ShardStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.index.SegmentInfos;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.FSDirectory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Once the metadata had forgotten a field, an older build let it be added again with another type. */
+class RetypedFieldTest {
+    private static final Mapping.Field N_AS_DOUBLE = new Mapping.Field("n", FieldType.DOUBLE);
+    private static final Mapping REPLACED = new Mapping(List.of(
+            N_AS_DOUBLE, new Mapping.Field("key", FieldType.KEYWORD), new Mapping.Field("more", FieldType.LONG)));
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFieldThatIsAskedForAsAnotherTypeIsReadFromTheSources() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(100, 101);
+            one.settle(1);
+            one.put(200, 201);
+
+            assertThat(values(one, N_AS_DOUBLE)).containsExactly(100.0, 200.0);
+            assertThat(values(one, new Mapping.Field("key", FieldType.TEXT))).containsExactly("k100", "k200");
+            assertThat(values(one, new Mapping.Field("key", FieldType.LONG))).containsExactly(null, null);
+            assertThat(values(one, new Mapping.Field("n", FieldType.LONG))).containsExactly(100L, 200L);
+        }
+    }
+
+    @Test
+    void aLogThatReplacesTheMappingChangesNoEarlierRow() throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(100, 101);
+            writeUnderReplacedMapping(one);
+
+            assertThat(values(one, N_AS_DOUBLE)).containsExactly(100.0, 200.0);
+            assertThat(values(one, REPLACED.fields().get(1))).containsExactly("k100", "k200");
+        }
+    }
+
+    @Test
+    void afterAnAcceptedLossNoValueThatAnOlderBuildStoredIsBelieved() throws IOException {
+        try (OneShard one = openWhatAnOlderBuildLeft(true)) {
+            assertThat(values(one, N_AS_DOUBLE)).containsExactly(100.0, 200.0);
+        }
+    }
+
+    /** What is left of bug 11: two old disks made the metadata forget the field, and nothing records that. */
+    @Test
+    void expectedToFailWithoutAnAcceptedLossItIs() throws IOException {
+        try (OneShard one = openWhatAnOlderBuildLeft(false)) {
+            assertThat(values(one, N_AS_DOUBLE)).containsExactly(Double.longBitsToDouble(100), 200.0);
+        }
+    }
+
+    private OneShard openWhatAnOlderBuildLeft(boolean retyped) throws IOException {
+        try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
+            one.put(100, 101);
+            one.settle(1);
+            writeUnderReplacedMapping(one);
+            one.settle(1);
+            one.shard.close();
+        }
+        try (Directory files = FSDirectory.open(folder)) {
+            SegmentInfos commit = SegmentInfos.readLatestCommit(files);
+            Map<String, String> data = new HashMap<>(commit.getUserData());
+            data.put("mapping_history", "key 0\nn 0\nmore 1");
+            commit.setUserData(data, true);
+            commit.commit(files);
+        }
+        return new OneShard(
+                folder, OneShard.ROOMY, new ShardStore.Settings(OneShard.INDEX, 0, 0, OneShard.MAX_TERMS, retyped));
+    }
+
+    private static void writeUnderReplacedMapping(OneShard one) throws IOException {
+        one.shard.apply(
+                new Shard.Stamp(one.shard.appliedLogIndex() + 1, 1, 0),
+                REPLACED,
+                List.of(OneShard.document("d200", 200)));
+    }
+
+    private static List<Object> values(OneShard one, Mapping.Field field) {
+        return one
+                .rows(new ScanSpec(List.of(field.column()), Expr.TRUE, List.of(), List.of(0)), one.shard.maxSeqNo())
+                .stream()
+                .map(List::getFirst)
+                .toList();
+    }
+}
