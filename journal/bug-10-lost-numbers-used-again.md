@@ -6,7 +6,7 @@ writes". It answered, and views gave other rows than a fresh run at the same cut
 **Cause.** The assembler compared a leader's newest sequence numbers with the last cut's. New writes took the lost numbers before it first
 asked. Raft's term and index would not have told either: a lone replica that starts twice from one disk leads in the same term twice.
 
-**Fix.** A group's machine keeps a `Lineage`: for each of its last eight terms with entries, the time in that term's first entry and the index of its last. It
+**Fix.** A group's machine keeps a `Lineage`: for each of its recent terms with entries, the time in that term's first entry and the index of its last. It
 follows from the log, so all replicas agree, and it is saved in the checkpoint. Leaders send it with each answer. The ledger keeps the last
 entry behind each group's published numbers, and a leader that lacks that entry ends the epoch. The check is made again just before a round is published.
 
@@ -33,5 +33,10 @@ metadata's five voters, and the cluster was well once the paused ones went on. I
 held of a cut before the election stays right. Twice a second `CheckedShards` notes, for each replica that is beyond doubt, the lower of its newest number and the last cut's. After an election it
 serves up to there, and no further until a new cut comes. The note is of that very replica, so one that is reopened or rebuilt has none. The test is `CutServiceTest.aReplicaThatLivesThrough…`. It changes no format or message.
 
-**What is left.** A survivor that had not applied all of the last cut half a second before the election refuses that cut until the next. A loss is missed if no cut had held the lost writes, in which case no answer depends on them, or if eight terms with writes pass
-before the assembler hears the group. The term in which a folder of an older build was last written is not covered.
+**Eight terms unheard.** A lineage had only eight terms, and a mark older than those passed for sound. A group now keeps a thousand. Answers still carry eight. If those do not reach back to the ledger's mark, the assembler
+takes no numbers from that answer, and asks with its probes for the whole. Past a thousand it ends the epoch, as the group can no longer show that it lost nothing. `CutServiceTest.aLossIsNoticedAlthoughManyTerms…` failed before, with 12 terms and
+with 1,001, and `manyTermsUnheardAreNoLoss` guards against a false verdict. It costs up to a thousand marks in a checkpoint, a few rounds more for such a group's first cut, and two added fields. An index that gets no cut through a thousand
+terms with writes needs `accept-data-loss`, even if it lost nothing.
+
+**What is left.** A survivor that had not applied all of the last cut half a second before the election refuses that cut until the next.
+A loss is missed if no cut had held the lost writes, in which case no answer depends on them. The term in which a folder of an older build was last written is not covered.

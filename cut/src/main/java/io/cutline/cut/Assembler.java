@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,7 @@ final class Assembler {
 
     private final Map<UUID, Long> groupHeardNanos = new HashMap<>();
     private final Set<UUID> vouchedGroups = new HashSet<>();
+    private final Set<UUID> unprovenGroups = new LinkedHashSet<>();
     private final Deque<Round> unasked = new ArrayDeque<>();
     private final Deque<Round> rounds = new ArrayDeque<>();
     private Ledger ledger;
@@ -95,7 +97,10 @@ final class Assembler {
         List<String> nodes = openIndices(state).isEmpty()
                 ? List.of()
                 : List.copyOf(state.nodes().keySet());
-        branches.probe(nodes, new CutCalls.Troubles(silentGroups(state, now), lostEpochs(state)));
+        branches.probe(
+                nodes,
+                new CutCalls.Troubles(
+                        silentGroups(state, now), lostEpochs(state), new LinkedHashSet<>(unprovenGroups)));
         while (!unasked.isEmpty() && now - unasked.getFirst().instant() >= ASK_AFTER_NANOS) {
             ask(nodes, unasked.removeFirst());
         }
@@ -109,6 +114,7 @@ final class Assembler {
                 .toList();
         groupHeardNanos.keySet().retainAll(new HashSet<>(groups));
         vouchedGroups.retainAll(groupHeardNanos.keySet());
+        unprovenGroups.retainAll(groupHeardNanos.keySet());
         Map<UUID, Long> silent = new LinkedHashMap<>();
         for (UUID group : groups) {
             long silence = now - heardNanos(group);
@@ -155,6 +161,9 @@ final class Assembler {
                             group,
                             index.name());
                     ledger = ledger.ending(index);
+                } else if (groups.test(group) && earlier.needsWholeLineage(index, place, round)) {
+                    round.withdraw(index.groups().get(place));
+                    unprovenGroups.add(group);
                 }
             }
         }
@@ -198,6 +207,7 @@ final class Assembler {
                 .toList();
         Map<UUID, Cut.Numbers> answers = new LinkedHashMap<>();
         covered.forEach(index -> answers.put(index.uuid(), round.numbers(index)));
+        covered.forEach(index -> index.groups().forEach(group -> unprovenGroups.remove(group.id())));
         Cut cut = ledger.next(answers);
         // Even a post that fails may take effect, so its id and numbers are spent.
         ledger = pruned(ledger.with(cut).marking(covered, round));

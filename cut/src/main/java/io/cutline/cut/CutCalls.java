@@ -6,6 +6,7 @@ import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 
 /** The calls by which cuts are assembled, spread and kept readable. */
@@ -30,8 +31,12 @@ final class CutCalls {
      *
      * @param silentGroupMillis the groups that are holding cuts up, and for how long they have
      * @param lostEpochs by index, an epoch that can have no more cuts since some of its writes are gone
+     * @param unprovenGroups those that must send their whole lineage, since their last cut is older than its recent part
      */
-    record Troubles(Map<UUID, Long> silentGroupMillis, Map<UUID, Integer> lostEpochs) {}
+    record Troubles(
+            Map<UUID, Long> silentGroupMillis,
+            Map<UUID, Integer> lostEpochs,
+            @Added(tag = 0, skippable = true) Set<UUID> unprovenGroups) {}
 
     /** {@code clock} is drawn at random when a process starts, since a restart is a new clock. */
     record Reading(long clock, long nanos) {}

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,6 +42,7 @@ public final class CutService implements Cuts {
     private final Arrivals arrivals;
     private final CheckedShards checkedShards;
     private final long clock;
+    private volatile Set<UUID> unprovenGroups = Set.of();
     private Optional<Assembler> assembler = Optional.empty();
 
     public CutService(
@@ -82,6 +84,7 @@ public final class CutService implements Cuts {
     public void start() {
         transport.serve(CutCalls.PROBE, (_, probe) -> {
             board.noteTroubles(probe.troubles());
+            unprovenGroups = probe.troubles().unprovenGroups();
             if (!probe.below().isEmpty()) {
                 scheduler.execute(() -> branches.probe(probe.below(), probe.troubles()));
             }
@@ -155,7 +158,7 @@ public final class CutService implements Cuts {
                             .thenAccept(answer -> answer.ifPresent(numbers -> {
                                 vouched.put(group.id(), new Cut.Numbers(index.epoch(), numbers.seqNos()));
                                 newest.put(group.id(), new Cut.Numbers(index.epoch(), numbers.newest()));
-                                origins.put(group.id(), numbers.origin());
+                                origins.put(group.id(), toTell(group, numbers.origin()));
                             })));
                 }
             }
@@ -163,6 +166,10 @@ public final class CutService implements Cuts {
         // A group that fails is left out, like one that refuses.
         return CompletableFuture.allOf(groups.toArray(CompletableFuture[]::new))
                 .handle((_, _) -> new CutCalls.Answers(vouched, newest, origins));
+    }
+
+    private Timeline.Origin toTell(GroupInfo group, Timeline.Origin whole) {
+        return unprovenGroups.contains(group.id()) ? whole : whole.abridge();
     }
 
     @Override

@@ -103,11 +103,22 @@ record Ledger(
             return false;
         }
         long[] published = highest.get(index.uuid()).seqNos();
-        Lineage.Mark mark =
-                marks.containsKey(index.uuid()) ? marks.get(index.uuid()).get(place) : Lineage.Mark.NONE;
+        Lineage.Mark mark = markOf(index, place);
         return later.origin(group).filter(origin -> origin.newest().lacks(mark)).isPresent()
                 || IntStream.range(0, group.shardCount())
                         .anyMatch(i -> newest.seqNos()[i] < published[group.firstShard() + i]);
+    }
+
+    /** Whether that leader told too little of its lineage for {@link #showsLoss} to judge by. */
+    boolean needsWholeLineage(IndexInfo index, int place, Round later) {
+        return isInEpochOf(index)
+                && later.origin(index.groups().get(place))
+                        .filter(origin -> origin.abridged() && !origin.newest().reaches(markOf(index, place)))
+                        .isPresent();
+    }
+
+    private Lineage.Mark markOf(IndexInfo index, int place) {
+        return marks.containsKey(index.uuid()) ? marks.get(index.uuid()).get(place) : Lineage.Mark.NONE;
     }
 
     /** Gives up the index's epoch, since new writes would take the numbers of the lost ones. */

@@ -33,6 +33,11 @@ final class Round {
         origins.putAll(answers.origins());
     }
 
+    /** The group counts as not having vouched for the instant. */
+    void withdraw(GroupInfo group) {
+        byGroup.remove(group.id());
+    }
+
     /** What the group's leader had when it answered, if it has. */
     Optional<Cut.Numbers> newest(GroupInfo group) {
         return Optional.ofNullable(newest.get(group.id()));

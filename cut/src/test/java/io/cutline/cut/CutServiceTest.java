@@ -228,6 +228,41 @@ class CutServiceTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {12, 1001})
+    void aLossIsNoticedAlthoughManyTermsPassBeforeAnybodyHearsTheGroup(int terms) {
+        world.write(world.groups.getLast());
+        world.sim.run(Duration.ofSeconds(1));
+        loseBAndWrite(0);
+        writeToBUnheard(terms);
+        assertOnlyBIsRefused();
+    }
+
+    @Test
+    void manyTermsUnheardAreNoLoss() {
+        world.write(world.groups.getLast());
+        world.sim.run(Duration.ofSeconds(1));
+        writeToBUnheard(12);
+        assertThat(acquire(world.wanted(false, "a", "b"), Duration.ZERO).ageMillis())
+                .isLessThan(400);
+    }
+
+    private void writeToBUnheard(int terms) {
+        CutWorld.Group group = world.groups.getLast();
+        List<String> members = group.log().members();
+        int before = group.log().committed().size();
+        world.declining.add(group.id());
+        for (int term = 0; term < terms; term++) {
+            group.log().elect(members.get(0), members.get(1));
+            world.sim.run(Duration.ofMillis(200));
+            world.write(group);
+            world.sim.run(Duration.ofMillis(30));
+        }
+        assertThat(group.log().committed()).hasSize(before + terms);
+        world.declining.clear();
+        world.sim.run(Duration.ofSeconds(3));
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"n4", "n4 n3 n2"})
     void aReplicaThatHasStartedServesNoCutUntilItIsKnownToHaveLostNothing(String members) {
         IndexInfo b = world.state.requireIndex("b");

@@ -12,8 +12,11 @@ import java.util.List;
  * @param ends for each later term that has entries, in order
  */
 public record Lineage(long forgottenThrough, List<Mark> ends) {
-    /** It goes with every answer about a cut. A loss is missed only if so many terms pass before one is given. */
-    private static final int TERMS_KEPT = 8;
+    /** If so many terms with writes pass and no cut covers the group, it can no longer show that it has lost nothing. */
+    private static final int TERMS_KEPT = 1000;
+
+    /** These go with every answer about a cut, and the rest only when the assembler asks. */
+    private static final int RECENT_TERMS = 8;
 
     /**
      * Names one entry.
@@ -50,9 +53,22 @@ public record Lineage(long forgottenThrough, List<Mark> ends) {
         return new Lineage(forgotten, next);
     }
 
-    /** True only if the entry is certainly not among these. */
+    Lineage recent() {
+        int older = ends.size() - RECENT_TERMS;
+        return older > 0 ? new Lineage(ends.get(older - 1).term(), ends.subList(older, ends.size())) : this;
+    }
+
+    /** Whether it goes back as far as the entry's term. */
+    public boolean reaches(Mark mark) {
+        return mark.equals(Mark.NONE) || mark.term() > forgottenThrough;
+    }
+
+    /** Whether the entry must be taken for lost. One from before a lineage was kept is not. */
     public boolean lacks(Mark mark) {
-        return mark.term() > forgottenThrough
+        if (!reaches(mark)) {
+            return ends.size() >= TERMS_KEPT;
+        }
+        return !mark.equals(Mark.NONE)
                 && ends.stream()
                         .noneMatch(end -> end.term() == mark.term()
                                 && end.termBeganMillis() == mark.termBeganMillis()

@@ -1,8 +1,10 @@
 package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.LeaderLog;
+import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.core.rpc.Scheduler;
+import io.cutline.core.wire.Added;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,13 +37,13 @@ public final class Timeline {
     /** The group's numbers after one log entry. */
     public static final class Note {
         private final long[] seqNos;
-        private final Lineage lineage;
+        private final Lineage.Mark mark;
         private final long committedNanos;
         private long revealedNanos = NEVER;
         private Note previous;
 
-        private Note(long[] seqNos, Lineage lineage, long committedNanos, Note previous) {
-            this.lineage = lineage;
+        private Note(long[] seqNos, Lineage.Mark mark, long committedNanos, Note previous) {
+            this.mark = mark;
             this.seqNos = seqNos;
             this.committedNanos = committedNanos;
             this.previous = previous;
@@ -60,11 +62,22 @@ public final class Timeline {
      *
      * @param vouched the last that it vouches for
      * @param newest all that it had when it was asked
+     * @param abridged whether it knows of older terms than it tells
      */
-    public record Origin(Lineage.Mark vouched, Lineage newest) {}
+    public record Origin(
+            Lineage.Mark vouched,
+            Lineage newest,
+            @Added(tag = 0, skippable = true) boolean abridged) {
+        public Origin abridge() {
+            Lineage recent = newest.recent();
+            return new Origin(
+                    vouched, recent, recent.ends().size() < newest.ends().size());
+        }
+    }
 
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
+    private Lineage lineage = Lineage.unknownThrough(Machine.Position.NONE);
     private long holdNanos = MIN_HOLD_NANOS;
     private long quorumRoundTripNanos;
     private long ledTerm = -1;
@@ -77,7 +90,8 @@ public final class Timeline {
     /** Notes each shard's newest number, before anything may reveal it. */
     public synchronized Note committed(long[] seqNos, Lineage lineage) {
         long now = scheduler.nanoTime();
-        notes.addLast(new Note(seqNos, lineage, now, notes.peekLast()));
+        this.lineage = lineage;
+        notes.addLast(new Note(seqNos, lineage.last(), now, notes.peekLast()));
         // Of the old notes the last stays, as it says what was committed until the next.
         while (now - notes.getFirst().committedNanos > KEEP_NANOS) {
             Note oldest = notes.removeFirst();
@@ -162,8 +176,7 @@ public final class Timeline {
         for (Note note : notes.reversed()) {
             if (note.committedNanos < early) {
                 setHold(Math.clamp(2 * (late - early), holdNanos * 3 / 4, holdNanos));
-                return Optional.of(
-                        new Vouched(note.seqNos, newest().seqNos, new Origin(note.lineage.last(), newest().lineage)));
+                return Optional.of(new Vouched(note.seqNos, newest().seqNos, new Origin(note.mark, lineage, false)));
             }
             if (note.revealedNanos <= late) {
                 // A slow link widens every bracket and a hiccup only one, so the hold grows a step at a time.
