@@ -24,6 +24,9 @@ stale replica would have nobody to vote with. Appends to a learner have one more
 **Left.** Old disks leave no trace among the voters, so without learners only the cuts can notice that loss. A learner cannot compare entries that it or the leader has dropped
 from its log, and one that is sent a snapshot takes it.
 
+We think that no fix is possible for the rest. If the third voter missed the writes, then with two old disks every byte in the group is as it was before they were sent. A power cut at that earlier moment leaves the same bytes,
+and the group must then go on. Only a third record of each write would tell, and to wait for one is to stop writes whenever a node is down. `StaleDiskTest.expectedToFail…` shows the loss.
+
 **Attacked.** While a group moved, an intact replica that had already left the voters was counted, so two lost disks were again silent. Once all newcomers vote, half of the target must now
 be sound too (`PeerReportsTest`; it was not staged on nodes). So an index without replicas needs an operator if the node that it is just moving to loses its disk. Two old disks also gave
 [wrong answers](bug-10-lost-numbers-used-again.md).

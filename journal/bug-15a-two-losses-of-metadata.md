@@ -15,4 +15,7 @@ versions and cut ids all start from a million times that number, and the rescue 
 **What is left.** If no node in reach saw the earlier loss, only the clock tells of it. That fails if the clock was set back to before that loss, or if
 that loss was itself within 17 minutes of a third, and so ran ahead of the clock.
 
+We think that no fix is possible. The second survivor then has the same disk, hears the same from its peers, and reads a clock that says no more than the first one's did. Whatever it works out from those, the first could have too. A random era would
+seldom be the same, but would be the lower half the time, and ids must rise. `AcceptedLossTest.expectedToFail…` shows it.
+
 **Attacked.** Someone else read it for siblings and new failures, and found none.

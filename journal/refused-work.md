@@ -32,7 +32,7 @@ A statement's uncharged literals, and a view's answer that a cursor holds, belon
 
 ## Left open
 
-None of these was staged again here. That f5f98ea has them is the word of that journal, or follows from the code being the same.
+Unless its row says so, none of these was staged again here. That f5f98ea has them is the word of that journal, or follows from the code being the same.
 
 | bug | why its fix was not taken |
 | --- | --- |
@@ -45,7 +45,7 @@ None of these was staged again here. That f5f98ea has them is the word of that j
 | A slow new assembler among hundreds of groups ages cuts beyond 5 s | Shown only in simulation, with those timings |
 | A change to the metadata waits 3 s for a paused leader, though the next is known | It broke a promise only during a split, and had no test of its own |
 | Flushed memtables that scans hold, the copies of a bulk's documents and their parsing are not charged (bug 32) | Part of a rework of the pool, which also fails old scans |
-| A `restore` that fails leaves its index half filled | It had no fix |
+| A `restore` that fails leaves its index half filled | It had no fix. Staged since, by killing the node: it exits with 4, having said to delete the index. A second run is refused until that is done, and then succeeds. It does not delete the index itself, which others may have written to |
 | The cache, on by default, makes the p99 of light queries worse | Speed work |
 | Tools that read more of the catalog fail, and columns are listed in no fixed order unless one is asked for | Features |
 

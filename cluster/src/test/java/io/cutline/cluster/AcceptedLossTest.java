@@ -207,6 +207,15 @@ class AcceptedLossTest {
         }
     }
 
+    /** What is left of bug 15a. The second survivor has just the disk and the clock that the first had, so it cannot choose otherwise. */
+    @Test
+    void expectedToFailALossThatNobodyInReachSawHasItsEraUsedAgainIfTheClockIsSetBack() {
+        Instant firstLoss = Instant.parse("2030-01-01T00:00:00Z");
+        Era lastKnownToBoth = Era.of(7);
+        Era first = lastKnownToBoth.next(firstLoss);
+        assertThat(lastKnownToBoth.next(firstLoss.minusSeconds(1)).start()).isLessThan(first.start());
+    }
+
     private static void acceptMetadataLoss(TestCluster cluster, int asked, int survivor) {
         ClusterNode node = cluster.node(asked);
         eventually()

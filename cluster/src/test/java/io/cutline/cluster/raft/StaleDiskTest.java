@@ -82,6 +82,28 @@ class StaleDiskTest {
         }
     }
 
+    /** What is left of bug 8a. The three disks are just as they were before those writes, when the group had to go on from them. */
+    @Test
+    void expectedToFailTwoOldDisksAndALaggingReplicaLoseWritesUnnoticed() throws IOException {
+        try (TestGroup group = threeLedByA()) {
+            group.stop("a", "b", "c");
+            group.backUp("a");
+            group.backUp("b");
+            group.start("a", "b", "c");
+            group.assertWhole();
+            group.stop("c");
+            group.write(3, 100);
+            String acknowledged = group.leader().machine.entries().getLast();
+            group.stop("a", "b");
+            group.restore("a");
+            group.restore("b");
+
+            group.start("a", "b", "c");
+            group.write(1, 10);
+            assertThat(group.leader().machine.entries()).doesNotContain(acknowledged);
+        }
+    }
+
     @Test
     void oneStaleAndOneWipedWaitForTheThird() throws IOException {
         try (TestGroup group = threeLedByA()) {
