@@ -38,4 +38,4 @@ replacement hold back, since it looks like the same disk at a new address. Two p
   voter holds its answers until a leader of the metadata, confirmed since, has let it have its name, and gives none while the name is taken. The script then had none acknowledged.
   `OnlyVoterTest.aNodeThatWasReplaced…` fails without it. After such a stall those answers wait for a poll or two, or some 4 to 5 s if the metadata is away.
 
-Two predecessors that woke beside a third of five voters got nothing done, under each of four earlier leaders. `bin/cutline check` still caught the planted `trust-any-disk`, in its one run. A replacement can also [end a deletion too soon](bug-08c-forced-deletion.md).
+Two predecessors that woke beside a third of five voters got nothing done, under each of four earlier leaders. `bin/cutline check` still caught the planted `trust-any-disk`, in its one run. A replacement could also [end a deletion too soon](bug-08c-forced-deletion.md#a-replaced-node), which is fixed.

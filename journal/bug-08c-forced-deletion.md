@@ -8,10 +8,29 @@ says that they then go on taking writes. No message reaches them, so whatever st
 such a deletion, and then the loss of two machines would keep a name taken for good.
 
 So the plain deletion waits, and only the operator's word that the nodes are gone for good ends that wait. `forget-node` is the same word. If it is untrue, writes are lost to
-an index that the operator has deleted, through an override that says it loses data. Nothing was changed. [Deleting an index](deleting-an-index.md#the-way-out) has the rest.
+an index that the operator has deleted, through an override that says it loses data. [Deleting an index](deleting-an-index.md#the-way-out) has the rest.
 
 **Attacked.** Someone else looked for a fix, and found none either. `repro/cut_off_node_writes_to_deleted_index.py` shows the bug, and is expected to fail.
 
-Starting a new machine under a node's name is the same word again, and needs no override. The new one says that it has closed the index, the deletion ends, and the old one can wake beside a node that
-is cut off (`repro/replaced_node_writes_to_deleted_index.py`, also expected to fail). This one could be fixed, and we did not try: a deletion could count only replicas that their group had admitted. But it
-would then wait for a dead node whenever another had restarted, or a replica was being rebuilt.
+We thought again, and the writes cannot be stopped. But they need not vanish in silence. A forced deletion, or one whose node is forgotten, is now struck from the metadata's list of deleted indices. A node that returns after all then
+moves its replicas to `forgotten/`, with a warning, as it does for any index that it cannot account for. `DeletionTest.anOperatorEndsTheWait…` failed without that. So a deleted index's files may stay there until an operator removes them.
+
+## A replaced node
+
+**How it showed.** This needed no override. A node hung, another was cut off, and a new machine took the first one's name. It said that it had closed the index, and the deletion ended. The old one then woke beside the node that was
+cut off, and the two acknowledged writes (`repro/replaced_node_writes_to_deleted_index.py`).
+
+**The cause.** The metadata took a name's word for every process that has had it. Only a group's admission [unseats a predecessor](bug-02-woken-predecessor.md), and that group had no quorum to give it.
+
+**The fix.** A node whose address changes is listed as *supplanting*. It stays so until it says that all its groups have admitted it, and that its predecessor's lease has lapsed. Meanwhile a deletion counts it with the replicas that may
+be open, and waits for the others that would make a quorum with it. A restart at the same address changes nothing, so a deletion waits no more often for that, nor for a replica that is being rebuilt.
+
+Two siblings were found by reading. The predecessor's lease could outlast the deletion, so that it would answer queries from the index. And [a change to a user](bug-18-users-on-a-cut-off-node.md) took the replacement's word too. Both now go by the same mark.
+
+**The tests.** `DeletionTest.aReplacementThatNoGroup…`, `GrantsTest` and `LoginsTest.aReplacementDoesNot…` each failed without the fix. The script's deletion now gets 503, and it says `ok`.
+
+**The cost.** While any node is listed so, which is for at least 10.5 s after it joins, deleting an index or changing a user takes 10.5 s. If another voter of one of its groups is away too, they get 503 until that is back. A replica that is never
+admitted keeps its node marked. Each node's record has one more field, which older builds skip.
+
+**What is left.** If every voter of a group has said that it has closed, the deletion ends, since there is nobody left to wait for. Predecessors that are a quorum by themselves, as an only voter is, can then still take writes. That is
+[bug 2's rest](bug-02-woken-predecessor.md). A replacement at its predecessor's address is taken for a restart.

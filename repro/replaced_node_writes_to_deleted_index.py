@@ -18,4 +18,5 @@ with Nodes(seeds=(0, 1, 2)) as c:
         if c.call(away, "PUT", f"/t/_doc/{id}", {"k": 1}, timeout=15)[0] == 201: saved.append(id)
     for writer in [spawn(write, id) for id in range(20)]: writer.join()
     if deleted[0] == 200 and saved: print(f"BUG: {len(saved)} of 20 writes to the deleted index were acknowledged"); sys.exit(1)
+    if deleted[0] != 200 and not (deleted[0] == 503 and f"waits for nodes [n{away}]" in str(deleted[1])): print("could not stage: the deletion failed for another reason"); sys.exit(2)
     print("ok")

@@ -131,7 +131,7 @@ public final class ClusterNode implements AutoCloseable {
                 .register(meters);
         MemoryMeters.register(memory, meters);
         discovery.start(catalog::leader);
-        catalog.start(replicaManager::hasClosed, health::watch);
+        catalog.start(replicaManager::hasClosed, replicaManager::isAdmitted, health::watch);
     }
 
     private <T extends AutoCloseable> T own(T part) {

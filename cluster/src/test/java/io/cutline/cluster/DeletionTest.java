@@ -14,6 +14,7 @@ import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexSettings;
 import io.cutline.cluster.state.Learners;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +53,7 @@ class DeletionTest {
     }
 
     private static List<String> unfenced(GroupInfo group, String... closed) {
-        return new Deletion(new UUID(0, 2), List.of(group), false).unfenced(Set.of(closed)::contains);
+        return new Deletion(new UUID(0, 2), List.of(group), false).unfenced(Set.of(closed)::contains, _ -> false);
     }
 
     @Test
@@ -84,6 +85,33 @@ class DeletionTest {
         }
     }
 
+    /** Nobody can tell that n3 has crashed. If it only hung, it could wake beside the node that is away, and take writes. */
+    @Test
+    @Execution(CONCURRENT)
+    void aReplacementThatNoGroupHasAdmittedDoesNotSpeakForItsPredecessor() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            cluster.awaitGreen();
+            cluster.createIndex("a", 4, 2);
+            cluster.awaitGreen();
+            int away = number(cluster.groups("a").stream()
+                    .filter(group -> group.isOn("n3"))
+                    .flatMap(group -> group.members().stream())
+                    .filter(node -> !node.equals("n3"))
+                    .findFirst()
+                    .orElseThrow());
+            cluster.crash(away, 3);
+            assertThat(cluster.startAs(4, "n3", cluster.disk(4)).joined()).succeedsWithin(TestCluster.PATIENCE);
+
+            assertThatThrownBy(cluster.admin().deleteIndex("a")::join)
+                    .hasMessageContaining("waits for nodes [" + name(away) + "]");
+
+            cluster.start(away);
+            ClusterNode replacement = cluster.node(4);
+            eventually().until(() -> !replacement.catalog().state().isSupplanting("n3"));
+            assertThat(replacement.catalog().state().deletions()).isEmpty();
+        }
+    }
+
     @Test
     @Execution(CONCURRENT)
     void anOperatorEndsTheWaitForANodeThatIsGoneForGood() throws IOException {
@@ -92,6 +120,12 @@ class DeletionTest {
             cluster.createIndex("forced", 4, 0);
             cluster.createIndex("forgotten", 4, 0);
             assertThat(cluster.state().metadata().hosts()).doesNotContain(name(3));
+            List<Path> onN3 = cluster.state()
+                    .dataGroups()
+                    .filter(group -> group.isOn(name(3)))
+                    .map(group -> cluster.folder(3, group))
+                    .toList();
+            eventually().until(() -> onN3.stream().allMatch(replica -> Files.exists(replica.resolve("listed"))));
             cluster.crash(3);
             cluster.admin().deleteIndex("forced");
             cluster.admin().deleteIndex("forgotten");
@@ -108,6 +142,15 @@ class DeletionTest {
             cluster.admin().forgetNode(name(3)).join();
             cluster.awaitGreen();
             cluster.createIndex("forgotten", 1, 2);
+
+            // It was not gone after all, and so might have taken writes meanwhile.
+            cluster.start(3);
+            eventually()
+                    .untilAsserted(() -> assertThat(cluster.disk(3)
+                                    .resolve("forgotten")
+                                    .toFile()
+                                    .list())
+                            .hasSameSizeAs(onN3));
         }
     }
 }

@@ -74,7 +74,8 @@ public sealed interface Command {
             }
             Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
             nodes.remove(node);
-            return state.withNodes(nodes);
+            return state.withNodes(nodes)
+                    .withoutRecordOf(deletion -> deletion.groups().stream().anyMatch(group -> group.isOn(node)));
         }
     }
 
@@ -183,8 +184,9 @@ public sealed interface Command {
         @Override
         public ClusterState applyTo(ClusterState state) {
             return nameOfDeleted(state, index)
-                    .map(name ->
-                            state.withDeletion(name, state.deletions().get(name).asForced()))
+                    .map(name -> state.withDeletion(
+                                    name, state.deletions().get(name).asForced())
+                            .withoutRecordOf(Deletion::forced))
                     .orElse(state);
         }
     }

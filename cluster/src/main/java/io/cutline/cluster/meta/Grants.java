@@ -67,7 +67,7 @@ final class Grants {
     /** A node that was forgotten is, on the operator's word, stopped for good. */
     private boolean isFenced(Deletion deletion, ClusterState state) {
         return deletion.unfenced(
-                        node -> hasClosed(node, deletion) || !state.nodes().containsKey(node))
+                        node -> hasClosed(node, deletion) || !state.nodes().containsKey(node), state::isSupplanting)
                 .isEmpty();
     }
 
@@ -75,7 +75,9 @@ final class Grants {
         Set<String> holders = new HashSet<>(state.nodes().keySet());
         holders.addAll(lastAsked.keySet());
         return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
-                || holders.stream().allMatch(node -> hasClosed(node, deletion) || hasLapsed(node, nowNanos));
+                || holders.stream()
+                        .allMatch(node ->
+                                (hasClosed(node, deletion) && !state.isSupplanting(node)) || hasLapsed(node, nowNanos));
     }
 
     private boolean hasClosed(String node, Deletion deletion) {

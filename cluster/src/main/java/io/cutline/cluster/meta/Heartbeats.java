@@ -55,7 +55,8 @@ final class Heartbeats {
         truth.replaceAll((name, node) -> silenceNanos(name, nowNanos) < downNanos ? node : node.asDown());
         beats.forEach((name, beat) -> {
             if (nowNanos - beat.atNanos() < silentNanos) {
-                truth.merge(name, beat.node(), (known, heard) -> heard.withDraining(known.draining()));
+                NodeInfo heard = beat.node();
+                truth.put(name, heard.listedAfter(state.nodes().getOrDefault(name, heard.withSupplanting(false))));
             }
         });
         return truth.values().stream()

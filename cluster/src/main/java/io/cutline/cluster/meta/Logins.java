@@ -184,14 +184,15 @@ public final class Logins {
         private void judge() {
             List<String> unheard = unheard();
             Duration lastWord = Lease.surelyLapsed(WORD_LASTS);
-            if (unheard.isEmpty()) {
+            ClusterState now = state.get();
+            if (unheard.isEmpty() && now.nodes().keySet().stream().noneMatch(now::isSupplanting)) {
                 done.complete(null);
             } else if (scheduler.nanoTime() - startNanos
                     < Lease.surelyLapsed(Lease.LENGTH).minus(lastWord).toNanos()) {
                 scheduler.schedule(RETRY_PAUSE, this::askTheRest);
-            } else if (state.get()
-                    .groups()
-                    .allMatch(group -> group.quorumAmong(unheard::contains).isEmpty())) {
+            } else if (now.groups()
+                    .allMatch(group -> group.unawareQuorum(node -> !unheard.contains(node), now::isSupplanting)
+                            .isEmpty())) {
                 scheduler.schedule(lastWord, () -> done.complete(null));
             } else {
                 done.completeExceptionally(ErrorCode.UNAVAILABLE.error(

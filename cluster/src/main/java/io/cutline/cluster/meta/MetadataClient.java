@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -54,12 +55,14 @@ public final class MetadataClient implements Catalog {
     private volatile VersionedState versionedState = new VersionedState(MetadataCalls.Stamp.NONE, ClusterState.EMPTY);
     private volatile Optional<String> leader = Optional.empty();
     private volatile Predicate<UUID> hasClosed = _ -> false;
+    private volatile BooleanSupplier isAdmitted = () -> true;
     private volatile Consumer<String> watch = _ -> {};
 
     /** A voter whose last poll timed out. It is polled on the side, so that the search for its successor does not wait for it. */
     private Optional<String> silent = Optional.empty();
 
     private CompletableFuture<?> pollOfSilent = CompletableFuture.completedFuture(null);
+    private long joinedNanos;
     private int nextCandidate;
     private int misses;
     private int nameRefusals;
@@ -90,11 +93,13 @@ public final class MetadataClient implements Catalog {
 
     /**
      * @param hasClosed says of a group that is being deleted whether this node has no replica of it open, and will open none
+     * @param isAdmitted says whether every group that this node votes in has admitted it, and so counts no predecessor
      * @param watch has a node's link watched, so that the transport goes round it if it is broken
      */
-    public void start(Predicate<UUID> hasClosed, Consumer<String> watch) {
+    public void start(Predicate<UUID> hasClosed, BooleanSupplier isAdmitted, Consumer<String> watch) {
         this.watch = watch;
         this.hasClosed = hasClosed;
+        this.isAdmitted = isAdmitted;
         scheduler.execute(this::poll);
     }
 
@@ -277,15 +282,18 @@ public final class MetadataClient implements Catalog {
                 ? pace.retryPause()
                 : pace.hold();
         long askedNanos = scheduler.nanoTime();
+        NodeInfo caller = self.withSupplanting(mayBeSupplanting(base.state()));
+        // Until the state has this node's address, its word would be taken for its predecessor's.
+        Set<UUID> vouched = joined.isDone() ? closed : Set.of();
         return transport
                 .call(
                         node,
                         MetadataCalls.POLL,
                         new MetadataCalls.Poll(
-                                self,
+                                caller,
                                 base.stamp(),
                                 hold.toMillis(),
-                                closed,
+                                vouched,
                                 unwritableFor.get().toMillis()),
                         pace.silent())
                 .thenAcceptAsync(
@@ -303,6 +311,15 @@ public final class MetadataClient implements Catalog {
                             }
                         },
                         scheduler);
+    }
+
+    /** A predecessor is harmless once its lease has lapsed and its seats are taken. */
+    private boolean mayBeSupplanting(ClusterState state) {
+        return !joined.isDone()
+                || (state.isSupplanting(self.name())
+                        && (scheduler.nanoTime() - joinedNanos
+                                        <= Lease.surelyLapsed(Lease.LENGTH).toNanos()
+                                || !isAdmitted.getAsBoolean()));
     }
 
     /** A node that has no state yet cannot know how many others are asking too, so it backs off. */
@@ -341,7 +358,10 @@ public final class MetadataClient implements Catalog {
             versionedState = new VersionedState(stamp, next);
             listeners.forEach(listener -> listener.accept(next));
             NodeInfo listed = next.nodes().get(self.name());
-            if (listed != null && listed.withDraining(false).equals(self)) {
+            if (!joined.isDone()
+                    && listed != null
+                    && listed.withDraining(false).withSupplanting(false).equals(self)) {
+                joinedNanos = scheduler.nanoTime();
                 joined.complete(null);
             }
         }

@@ -37,6 +37,7 @@ final class ManagedReplica {
     private volatile Optional<OpenReplica> open = Optional.empty();
     private volatile boolean whole;
     private volatile boolean damaged;
+    private volatile boolean admitted;
     private volatile String trouble = "";
     private Duration backoff = LOOK_EVERY;
 
@@ -288,6 +289,7 @@ final class ManagedReplica {
                 folder.set(Mark.GOING_ALONE, isGoingAlone(group));
             }
             if (!damaged && replica.hasJoined(group, context.self())) {
+                admitted = true;
                 markWhole();
                 folder.deleteAside();
             }
@@ -357,6 +359,10 @@ final class ManagedReplica {
 
     void stop() {
         orders.give(ReplicaCommands.Plain.STOP);
+    }
+
+    boolean wasAdmitted() {
+        return admitted;
     }
 
     boolean hasEnded() {

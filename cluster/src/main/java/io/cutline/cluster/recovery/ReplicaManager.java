@@ -103,6 +103,19 @@ public final class ReplicaManager implements AutoCloseable {
                         .orElse(true);
     }
 
+    /**
+     * Whether each replica that this node should hold has been admitted by its group, since the node started. Never waits.
+     * One that is closed for a deletion may not have been.
+     */
+    public boolean isAdmitted() {
+        Duties.Known known = applied;
+        return known.complete()
+                && known.deleted().isEmpty()
+                && known.replicas().keySet().stream()
+                        .map(replicas::get)
+                        .allMatch(replica -> replica != null && replica.wasAdmitted());
+    }
+
     private ManagedReplica replica(UUID group) {
         return replicas.computeIfAbsent(group, _ -> ManagedReplica.start(group, folder.replica(group), context));
     }

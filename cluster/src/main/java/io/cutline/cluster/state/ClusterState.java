@@ -2,6 +2,7 @@ package io.cutline.cluster.state;
 
 import io.cutline.core.ErrorCode;
 import io.cutline.core.wire.Added;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -65,7 +66,8 @@ public record ClusterState(
 
     /** In plain words, what one of the {@link #deletions} waits for. */
     public String describeDeletion(String name) {
-        List<String> away = deletions.get(name).unfenced(node -> isUp(node) || !nodes.containsKey(node));
+        List<String> away =
+                deletions.get(name).unfenced(node -> isUp(node) || !nodes.containsKey(node), this::isSupplanting);
         return away.isEmpty()
                 ? "index [%s] is being deleted, which ends once no node can answer from it".formatted(name)
                 : ("index [%s] is being deleted, which waits for nodes %s, as they may still take writes to it. "
@@ -87,6 +89,11 @@ public record ClusterState(
 
     public boolean isUp(String node) {
         return nodes.containsKey(node) && nodes.get(node).up();
+    }
+
+    /** Whether an earlier node of this name may still be running, and count for something. */
+    public boolean isSupplanting(String node) {
+        return nodes.containsKey(node) && nodes.get(node).supplanting();
     }
 
     /**
@@ -156,6 +163,16 @@ public record ClusterState(
                 .toList();
         List<UUID> last = all.subList(Math.max(0, all.size() - DELETIONS_REMEMBERED), all.size());
         return new ClusterState(version, nodes, indices, metadata, users, changed, last);
+    }
+
+    /**
+     * For deletions that go on by an operator's word that some nodes are gone. One that returns after all may have taken writes
+     * since, and is no longer told that it may delete them.
+     */
+    public ClusterState withoutRecordOf(Predicate<Deletion> overridden) {
+        List<UUID> kept = new ArrayList<>(deleted);
+        deletions.values().stream().filter(overridden).map(Deletion::index).forEach(kept::remove);
+        return new ClusterState(version, nodes, indices, metadata, users, deletions, kept);
     }
 
     /** Without the index of this name, or its deletion. */

@@ -25,10 +25,10 @@ public record Deletion(UUID index, List<GroupInfo> groups, boolean forced) {
     }
 
     /** Those nodes whose replicas are open and keep some group from being fenced. Empty once all are fenced. */
-    public List<String> unfenced(Predicate<String> hasClosed) {
+    public List<String> unfenced(Predicate<String> hasClosed, Predicate<String> isSupplanting) {
         return groups.stream()
                 .filter(_ -> !forced)
-                .flatMap(group -> group.quorumAmong(hasClosed.negate()).stream())
+                .flatMap(group -> group.unawareQuorum(hasClosed, isSupplanting).stream())
                 .distinct()
                 .sorted()
                 .toList();

@@ -105,6 +105,17 @@ public record GroupInfo(
     }
 
     /**
+     * The voters that have not heard some news, if they may be a quorum without it. Otherwise none.
+     *
+     * @param isSupplanting such a node cannot speak for its predecessor, which may make a quorum with the rest
+     */
+    public List<String> unawareQuorum(Predicate<String> hasHeard, Predicate<String> isSupplanting) {
+        return quorumAmong(hasHeard.negate().or(isSupplanting)).stream()
+                .filter(hasHeard.negate())
+                .toList();
+    }
+
+    /**
      * A move adds voters before it removes any, so they are never fewer than at its start or at its end. A target that was given
      * up may have left two, whose quorum is that of three. A move from several voters to one is never given up.
      */

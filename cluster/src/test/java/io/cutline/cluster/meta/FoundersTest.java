@@ -79,7 +79,7 @@ class FoundersTest {
                     new ReplicaCalls(leader),
                     new StatusCollector(leader, scheduler),
                     new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client))) {
-                client.start(_ -> true, _ -> {});
+                client.start(_ -> true, () -> true, _ -> {});
                 await().atMost(Duration.ofMinutes(1))
                         .until(() -> client.leader().isPresent());
                 admin.createIndex("orders", new IndexSettings(3, 2, 100), Mapping.EMPTY);

@@ -139,7 +139,7 @@ class LeaseSimulationTest {
                             Duration.ofMillis(sim.random().nextInt(200)), () -> mine.add(deletion.index()))));
             closed.put(name, mine);
             clients.put(name, client);
-            client.start(mine::contains, health::watch);
+            client.start(mine::contains, () -> true, health::watch);
         }
 
         ClusterState agreed() {

@@ -69,6 +69,17 @@ class LoginsTest {
     }
 
     @Test
+    void aReplacementDoesNotSpeakForAPredecessorThatMayWakeBesideANodeThatIsCutOff() {
+        start(List.of(List.of("d", "e", "f")));
+        Map<String, NodeInfo> nodes = new HashMap<>(states.get("a").nodes());
+        nodes.put("e", nodes.get("e").withSupplanting(true));
+        states.replaceAll((_, state) -> state.withNodes(nodes));
+        cutOff("f");
+        simulation.network().isolate("f", NODES.subList(0, 5));
+        assertThat(awaited(deleteAna())).isCompletedExceptionally();
+    }
+
+    @Test
     void aNodeFindsTheOneGroupOfManyThatStillHasItsMajority() {
         start(IntStream.range(0, 12)
                 .mapToObj(i -> i == 11 ? List.of("e") : List.of("a", "x" + i, "y" + i))

@@ -41,7 +41,7 @@ class ManyNodesTest {
             NodeInfo info = new NodeInfo(node.self(), node.self() + ":9300", "", "", "", true, false);
             clients.add(new MetadataClient(info, node, node, () -> Optional.of(VOTERS)));
         }
-        clients.forEach(client -> client.start(_ -> true, _ -> {}));
+        clients.forEach(client -> client.start(_ -> true, () -> true, _ -> {}));
         sim.run(Duration.ofSeconds(5));
     }
 

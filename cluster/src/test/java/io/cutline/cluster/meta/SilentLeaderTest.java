@@ -39,7 +39,7 @@ class SilentLeaderTest {
             }
             var info = new NodeInfo(name, name + ":9300", "", "", "", true, false);
             clients.add(new MetadataClient(info, node, node, () -> Optional.of(metadata)));
-            clients.getLast().start(_ -> true, _ -> {});
+            clients.getLast().start(_ -> true, () -> true, _ -> {});
         }
         log.elect("n0", "n1");
         sim.run(Duration.ofSeconds(3));
