@@ -27,9 +27,9 @@ and brings it back with its own disk, an old one or none. Both causes are plante
 **Cost.** A move ends only after the newcomer has applied the log, as before, but the change of voters now comes after that too. The leader asks the newcomer for a report every 20 ms meanwhile.
 No format or message changed. `PlainVote` uses parts of Ratis that are not public, so a new version of Ratis may need it changed.
 
-**Left.** One seed of the simulation's moves (9613, of 15,000) ends stuck, with nothing lost. Two voters are adding a third, both restart, and the new leader loses its disk just as a batch to the newcomer
-has stopped inside the change. The best log is then one that may not stand, and an operator has to accept the loss. That takes three faults.
-`RecoverySimulationTest.expectedToFailThreeFaults…` asserts it, and needs another seed if the simulation's random stream shifts.
+**Three faults.** One seed of the simulation's moves (9613, of 15,000) still ended stuck, with nothing lost. Two voters were adding a third, both restarted, and the new leader lost its disk just as a batch to the newcomer
+had stopped inside the change. The best log was then one that may not stand. Now, once a later entry names the voters, the newcomer is sent the entry that half added it with the new voters alone (`Voters.standInFor`).
+That is what Ratis would write first if it were elected there, and safe for the same reason: voters change one at a time. The seed then passed, but other changes have since given it another meaning, so `HalfAddedStory` stages the three faults. That and `HalfChangedTest.aReplicaIsNotRefilledWith…` failed without the fix. It costs nothing.
 
 **Attacked.** Someone who had not written the fix went through `PlainVote` with forced, removed, refilled and learning voters, on paper, and found no way to a second leader. In one run on real Ratis, a leader that two forced voters had left behind, with the longer log, did not get back in.
 A move beside a replaced node did give one, through [the fix of bug 2](bug-02-woken-predecessor.md). The planted `STOPPED_VOTER_COUNTED` now brings the old voting with it, and still tests its own rule:

@@ -9,10 +9,7 @@ Writes went on. Placement rebuilt the replicas of a node that is down, and this 
 So its replicas move in the usual way, the metadata's too, and only where the other voters are a majority. An only replica stays. `UnwritableDiskTest` fails without that, and the script now says `ok`.
 The poll has a new field, which an older build skips. The planner still knows nothing of free space, so a node that the moves have emptied is given replicas again. A replica that fails on a disk that passes the probe is not moved.
 
-**A replica that can answer but not call blocks an election,** if the third is down. `candidate_that_cannot_call_blocks_election.py written`. The four groups of twelve that it had led, and only those, saved no write
-until the link was mended. We take it that it had logged a write that it could not send, and so refused its vote to the shorter log. That takes two faults, and promise 6 covers one.
-
-[The review's own doubt](protocol-review.md) was about equal logs, where the first by name holds back its pre-vote. **That did not show:** all groups elected a leader. The same script stages it with no argument, and CI leaves that out.
+**A replica that can answer but not call blocked an election,** if the third was down. [That is fixed](bug-50-candidate-that-cannot-call.md).
 
 **Not staged.**
 

@@ -15,6 +15,12 @@ Its refusal says so, and the claimant asks its own members in the next round.
 **What is left.** The rule is only as good as the newcomers' own word on the members. One that its metadata already lists as a member promises as before.
 
 **Attacked.** Someone else read the rule beside the overrides, the seats and the roster, and found no way for it to lose a write: it only ever refuses a promise. Three real nodes were killed at once, one lost its disk, and all 201 documents came back.
-It has one more cost. At the end of a move, the log has dropped a dead member and the metadata has yet to record that. If the newcomer and one other voter restart just then, the group now has no leader until
-the dead member returns or an operator runs `accept-data-loss`. Before, the third voter was elected. `FormerVoterTest.expectedToFailTwoRestartsAtTheEndOfAMoveWaitForTheDeadMember` shows it in simulation, and without the rule all its seeds elect a leader.
-The rule stays, since a second leader is worse. The override was not run on such a group; the test only tells the replicas of the new members, as it would.
+It found one more cost, which is mended below.
+
+**The end of a move.** The log has dropped a dead member, and the metadata has yet to record that. If the newcomer and one other voter restarted just then, the rule left the group without a leader until the dead member returned.
+But the rule is for a log that was deleted and is not yet filled again. So a replica now leaves an empty file, `trusted`, beside its log when it is first trusted, and before it reports that, which is what makes a newcomer a voter.
+With that file, it also promises to a claimant that has heard from all the nodes that the group is moving to.
+`FormerVoterTest.twoRestartsAtTheEndOfAMove…` and, on real Ratis, `HalfChangedTest.aNewcomerRemembers…` failed without this. The first test of this page now also runs with the former voters as the move's target.
+
+That costs one more sync in a replica's life. An old disk has the file too, so the rule no longer helps if two disks are lost during a move, which is beyond promise 5.
+If the replica with the best log has restarted as well, it still waits for every member, as it always did.

@@ -333,8 +333,7 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
         long start = System.nanoTime();
         while (!metadata.state().requireIndex(name).open()) {
             if (System.nanoTime() - start > OPEN_LIMIT.toNanos()) {
-                throw ErrorCode.UNAVAILABLE.error(
-                        "index [", name, "] exists, but some of its shards have no leader yet");
+                throw IndexInfo.notOpen(name);
             }
             Thread.sleep(LOOK_EVERY);
         }

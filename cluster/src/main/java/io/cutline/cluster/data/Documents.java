@@ -117,7 +117,7 @@ public final class Documents {
                 .sync()
                 .thenApply(state -> Optional.of(state.requireIndex(name))
                         .filter(IndexInfo::open)
-                        .orElseThrow(() -> ErrorCode.INDEX_NOT_FOUND.error("no such index [", name, "]")));
+                        .orElseThrow(() -> IndexInfo.notOpen(name)));
     }
 
     /**

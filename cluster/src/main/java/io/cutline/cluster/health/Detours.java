@@ -185,8 +185,12 @@ public final class Detours implements Transport {
                 .flatMap(List::stream);
         boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
         Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
-        Predicate<String> mayHelp =
-                via -> !via.equals(node) && !via.equals(self()) && now.isUp(via) && !health.isRuledOut(via, node);
+        // A node that has just started may need a way round to get its first state.
+        boolean stateless = now.nodes().isEmpty();
+        Predicate<String> mayHelp = via -> !via.equals(node)
+                && !via.equals(self())
+                && (stateless || now.isUp(via))
+                && !health.isRuledOut(via, node);
         Stream<String> prompt =
                 health.muchFasterThan(node).stream().filter(mayHelp).limit(1);
         return Stream.concat(prompt, Stream.concat(fellows, others))

@@ -40,6 +40,9 @@ public final class MetadataClient implements Catalog {
     /** Long enough for the leader to miss this node's own last run, if that had another address. */
     private static final int MAX_NAME_REFUSALS = 200;
 
+    /** Not at the first, since a leader that a whole cluster is joining at once could not bear their pings too. */
+    private static final int SILENCES_OF_A_BROKEN_LINK = 3;
+
     private record VersionedState(MetadataCalls.Stamp stamp, ClusterState state) {}
 
     private final NodeInfo self;
@@ -65,6 +68,7 @@ public final class MetadataClient implements Catalog {
     private long joinedNanos;
     private int nextCandidate;
     private int misses;
+    private int silences;
     private int nameRefusals;
 
     /** For a node whose disk never fails. */
@@ -234,8 +238,9 @@ public final class MetadataClient implements Catalog {
                         .call(node, MetadataCalls.SYNC, base.stamp(), SYNC_TIMEOUT)
                         .thenAcceptAsync(stateUpdate -> hear(base, stateUpdate), scheduler)
                 : ask(node);
-        if (leader.isEmpty() && base.state().version() > 0 && lease.isRunningOut()) {
-            // One broken link must not cost this node its lease.
+        if (leader.isEmpty()
+                && (base.state().version() > 0 ? lease.isRunningOut() : silences >= SILENCES_OF_A_BROKEN_LINK)) {
+            // One broken link must not cost this node its lease, or keep it from joining.
             candidates.forEach(watch);
         }
         heard.whenCompleteAsync(
@@ -250,6 +255,7 @@ public final class MetadataClient implements Catalog {
                     // another timeout.
                     nextCandidate = candidates.indexOf(node) + 1;
                     misses = failure == null ? 0 : misses + 1;
+                    silences += hasTimedOut(askedNanos) ? 1 : 0;
                     scheduler.schedule(
                             failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
                 },

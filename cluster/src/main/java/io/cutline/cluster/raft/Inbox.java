@@ -109,10 +109,6 @@ final class Inbox {
                 .toByteArray());
     }
 
-    CompletableFuture<RecoveryGate.Report> report() {
-        return handle(gate::report);
-    }
-
     void requireFollower(long term) {
         if (!gate.mayFollow(term)) {
             throw ErrorCode.UNAVAILABLE.error("this replica takes nothing from the leader of term ", term);

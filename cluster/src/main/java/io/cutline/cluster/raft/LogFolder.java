@@ -34,7 +34,9 @@ final class LogFolder {
     private final Path configurationFile;
     private final Path votersFile;
     private final Path promiseFile;
+    private final Path trustFile;
     private final CommitMark commitMark;
+    private volatile boolean everTrusted;
     private volatile long promisedTerm;
     private volatile boolean loneVoter;
     private String[] syncedNames = {};
@@ -47,6 +49,7 @@ final class LogFolder {
         configurationFile = current.resolve("raft-meta.conf");
         votersFile = root.resolve("voters");
         promiseFile = root.resolve("promise");
+        trustFile = root.resolve("trusted");
         commitMark = new CommitMark(root);
     }
 
@@ -117,6 +120,7 @@ final class LogFolder {
         long term = term().orElseThrow(() -> new IOException(voteFile + " has lost its term and vote"));
         restoreConfiguration();
         promisedTerm = readPromise();
+        everTrusted = Files.exists(trustFile);
         commitMark.load();
         List<Machine.Position> entries = readLog(durable);
         if (!entries.isEmpty() && entries.getFirst().index() <= durable.index() && !entries.contains(durable)) {
@@ -144,6 +148,7 @@ final class LogFolder {
         if (durable.index() >= 0 || !segments().isEmpty()) {
             throw corrupt("the file with the term and the vote is missing");
         }
+        Files.deleteIfExists(trustFile);
         writeTerm(0);
         for (Path folder :
                 List.of(current.getParent(), root, root.toAbsolutePath().getParent())) {
@@ -252,6 +257,21 @@ final class LogFolder {
             throw new UncheckedIOException(e);
         }
         promisedTerm = term;
+    }
+
+    boolean wasEverTrusted() {
+        return everTrusted;
+    }
+
+    /** A full disk must not stop a replica that could serve reads without this. */
+    void writeTrust() {
+        try {
+            Files.write(trustFile, new byte[0]);
+            IOUtils.fsync(root, true);
+            everTrusted = true;
+        } catch (IOException e) {
+            LOG.debug("Cannot write {}", trustFile, e);
+        }
     }
 
     /** The last applied entry that names the voters. */

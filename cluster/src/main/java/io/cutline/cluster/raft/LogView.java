@@ -13,6 +13,12 @@ interface LogView {
     /** Returns once it is durable. */
     void storePromise(long term);
 
+    /** Whether {@link #storeTrust} has been called on this disk. Its log is then no newcomer's, however short. */
+    boolean wasEverTrusted();
+
+    /** Returns once it is durable, or has failed, which can only make a recovery election wait. */
+    void storeTrust();
+
     /** This replica was running, and its group is starting again by a recovery election. No entry of the winner has come yet. */
     default void noteRecoveryElection() {}
 

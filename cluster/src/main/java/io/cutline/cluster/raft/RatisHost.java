@@ -23,6 +23,7 @@ import java.util.function.Function;
 
 /** Runs this node's replicas on Apache Ratis, and routes their messages. There is one for each transport. */
 public final class RatisHost implements RaftHost {
+    private final Transport direct;
     private final Transport transport;
     private final Scheduler scheduler;
     private final RaftSettings settings;
@@ -32,9 +33,10 @@ public final class RatisHost implements RaftHost {
     private final Shares logCaches;
     private final Map<UUID, RatisReplica> replicas = new ConcurrentHashMap<>();
 
-    public RatisHost(Transport transport, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
+    public RatisHost(Transport direct, Scheduler scheduler, PeerHealth health, RaftSettings settings) {
         this.health = health;
-        this.transport = transport;
+        this.direct = direct;
+        transport = new Mailboxes(direct, scheduler);
         this.scheduler = scheduler;
         this.settings = settings;
         logCaches = new Shares(settings.cacheBytes());
@@ -58,11 +60,9 @@ public final class RatisHost implements RaftHost {
                 Calls.STAND,
                 Calls.Encoded::group,
                 (replica, request) -> replica.inbox().stand(request));
-        route(
-                RecoveryElection.REPORT,
-                group -> group,
-                (replica, _) -> replica.inbox().report());
+        route(RecoveryElection.REPORT, group -> group, (replica, _) -> replica.report());
         route(RecoveryElection.PROMISE, RecoveryElection.Claim::group, RatisReplica::promise);
+        Canvass.serve(direct);
         route(Calls.PIECES, Calls.Pieces::group, (replica, pieces) -> done(replica.receive(pieces)));
         route(Calls.INSTALL, Calls.Install::group, (replica, install) -> done(replica.receive(install)));
         scheduler.repeat(settings.heartbeat(), this::checkDisk);
@@ -105,6 +105,11 @@ public final class RatisHost implements RaftHost {
 
     Transport transport() {
         return transport;
+    }
+
+    /** For recovery elections. A node that has been replaced could collect its successor's calls, and promise in its name. */
+    Transport direct() {
+        return direct;
     }
 
     Scheduler scheduler() {

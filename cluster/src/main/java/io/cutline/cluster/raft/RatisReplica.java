@@ -20,8 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,7 +94,7 @@ final class RatisReplica implements RaftReplica, LogView {
         inbox = new Inbox(wiring, serial, this::running);
         proposals = new Proposals(serial, this::running);
         membership = new Membership(wiring, proposals, this::running);
-        recoveryElection = new RecoveryElection(group, transport, host.scheduler(), this, gate, admissions);
+        recoveryElection = new RecoveryElection(group, host.direct(), host.scheduler(), this, gate, admissions);
         abdication = new Abdication(wiring, proposals, membership, errands, this::running);
         leaderWatch = new LeaderWatch(transport.self(), host.settings(), abdication);
         takeover = new Takeover(wiring, host.health(), inbox, this::running);
@@ -241,10 +239,7 @@ final class RatisReplica implements RaftReplica, LogView {
                 LogEntryProto configuration = LogEntryProto.newBuilder()
                         .setTerm(term())
                         .setIndex(last().index() + 1)
-                        .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                                .addAllPeers(RatisRun.peers(survivors).stream()
-                                        .map(RaftPeer::getRaftPeerProto)
-                                        .toList()))
+                        .setConfigurationEntry(RatisRun.configurationOf(survivors))
                         .build();
                 restart(() -> {
                     long forcedTerm = Math.max(term() + TERMS_SKIPPED_BY_FORCE, leastTerm);
@@ -258,6 +253,10 @@ final class RatisReplica implements RaftReplica, LogView {
             }
             return null;
         });
+    }
+
+    CompletableFuture<RecoveryGate.Report> report() {
+        return inbox.handle(recoveryElection::report);
     }
 
     CompletableFuture<RecoveryElection.Answer> promise(RecoveryElection.Claim claim) {
@@ -333,6 +332,7 @@ final class RatisReplica implements RaftReplica, LogView {
         }
         leaderWatch.check(run);
         takeover.check();
+        wiring.gate().recordTrust();
         run.feed(learners);
         run.cache().trim();
         if (++upkeeps % UPKEEPS_PER_TRUNCATION == 0) {
@@ -385,6 +385,16 @@ final class RatisReplica implements RaftReplica, LogView {
     @Override
     public void storePromise(long term) {
         folder().writePromise(term);
+    }
+
+    @Override
+    public boolean wasEverTrusted() {
+        return folder().wasEverTrusted();
+    }
+
+    @Override
+    public void storeTrust() {
+        folder().writeTrust();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.lucene.util.IOUtils;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -91,7 +92,14 @@ final class RatisRun implements AutoCloseable {
                 .toList();
     }
 
-    static List<RaftPeer> peers(List<String> nodes) {
+    static RaftConfigurationProto configurationOf(List<String> voters) {
+        return RaftConfigurationProto.newBuilder()
+                .addAllPeers(
+                        peers(voters).stream().map(RaftPeer::getRaftPeerProto).toList())
+                .build();
+    }
+
+    private static List<RaftPeer> peers(List<String> nodes) {
         return nodes.stream()
                 .map(node -> RaftPeer.newBuilder().setId(node).build())
                 .toList();

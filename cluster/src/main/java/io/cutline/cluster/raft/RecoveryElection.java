@@ -5,18 +5,15 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import io.cutline.core.wire.Added;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -30,7 +27,8 @@ import java.util.stream.Stream;
  * replica that has not been trusted since it started also needs a report from each member that its owner names.
  *
  * <p>The claimant's owner may be out of date too. So a newcomer or learner, whose short log says nothing of what it once held as a
- * voter, promises only to a claimant that has heard from each member that its own owner names.
+ * voter, promises only to a claimant that has heard from each member that its own owner names. Once it has been filled, its log
+ * says as much as any voter's, and it is enough to have heard from those that the group is moving to.
  */
 final class RecoveryElection {
     /** @param heard the nodes whose reports the claim rests on */
@@ -49,11 +47,6 @@ final class RecoveryElection {
             Rpc.of("raft.report", Rpc.Lane.CONTROL, UUID.class, RecoveryGate.Report.class);
     static final Rpc<Claim, Answer> PROMISE = Rpc.of("raft.promise", Rpc.Lane.CONTROL, Claim.class, Answer.class);
 
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
-
-    /** A promise is synced, by all of a node's groups at once after a power cut, and a retry has to sync again. */
-    private static final Duration PROMISE_TIMEOUT = Duration.ofSeconds(5);
-
     private static final long SHORTEST_PAUSE_MILLIS = 20;
     private static final long LONGEST_PAUSE_MILLIS = 400;
     /** Long enough for the chosen replica to take office, before it would hold another election. */
@@ -71,12 +64,17 @@ final class RecoveryElection {
     private final RecoveryGate gate;
     private final Admissions admissions;
     private long pauseMillis = SHORTEST_PAUSE_MILLIS;
+    private long rounds;
     private volatile boolean stopped;
+
+    /** Those that the last round reached only through another node. */
+    private volatile List<String> outOfReach = List.of();
 
     /** Absent until the owner has named the members. No roll is called before then. */
     private volatile Optional<List<String>> witnesses = Optional.empty();
 
     private volatile Optional<List<String>> members = Optional.empty();
+    private volatile Optional<List<String>> target = Optional.empty();
     private volatile boolean knowsVoters;
 
     /** For one round only, since a member that is gone for good must not hold up a group whose voters were forced. */
@@ -108,6 +106,7 @@ final class RecoveryElection {
     /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
     void expect(List<String> members, List<String> target) {
         this.members = Optional.of(members);
+        this.target = Optional.of(target);
         witnesses = Optional.of(
                 members.size() > 2
                         ? members
@@ -119,12 +118,21 @@ final class RecoveryElection {
         knowsVoters = true;
     }
 
+    /** Called in turn with the replica's other messages. A newcomer is made a voter on the word of this, so its trust is stored first. */
+    RecoveryGate.Report report() {
+        RecoveryGate.Report report = gate.report().unableToCall(outOfReach);
+        gate.recordTrust();
+        return report;
+    }
+
     /** Called in turn with the replica's other messages. */
     Answer answer(Claim claim) {
         boolean heardEnough = knowsVoters
                 || members.filter(named -> named.contains(transport.self())
                                 || claim.heard().containsAll(named))
-                        .isPresent();
+                        .isPresent()
+                || (log.wasEverTrusted()
+                        && target.filter(claim.heard()::containsAll).isPresent());
         return heardEnough
                 ? new Answer(gate.promise(claim.term(), claim.last()), false)
                 : new Answer(Optional.empty(), true);
@@ -139,6 +147,9 @@ final class RecoveryElection {
         }
         Voters voters = log.voters();
         boolean needed = witnesses.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
+        if (!needed) {
+            outOfReach = List.of();
+        }
         CompletableFuture<Boolean> chosen = needed ? call(voters) : CompletableFuture.completedFuture(false);
         chosen.exceptionally(_ -> false)
                 .thenAccept(won -> scheduler.schedule(won ? INAUGURATION : pause(), this::tick));
@@ -155,9 +166,11 @@ final class RecoveryElection {
         if (membersWanted.getAndSet(false) || !knowsVoters) {
             asked.addAll(witnesses.orElseThrow());
         }
-        return askAll(List.copyOf(asked), node -> transport.call(node, REPORT, group, TIMEOUT))
-                .thenCompose(reports -> shouldClaim(voters, reports)
-                        ? claim(voters, reports)
+        return Canvass.of(transport, group, List.copyOf(asked), rounds++)
+                .whenComplete((canvass, failure) -> outOfReach =
+                        failure == null ? List.copyOf(canvass.ways().keySet()) : List.of())
+                .thenCompose(canvass -> shouldClaim(voters, canvass.reports())
+                        ? claim(voters, canvass)
                         : CompletableFuture.completedFuture(false));
     }
 
@@ -175,9 +188,19 @@ final class RecoveryElection {
                 .filter(node -> reports.get(node).voters().equals(voters))
                 .filter(node -> !incumbents.displace(node, reports.get(node).nonce()))
                 .toList();
-        return !voters.isQuorum(electors)
+        return electors.stream().noneMatch(node -> voters.isQuorum(backers(reports.get(node), electors, reports)))
                 && reports.values().stream().noneMatch(RecoveryGate.Report::leading)
                 && best(voters, reports).equals(transport.self());
+    }
+
+    /** The electors whose votes a candidate could get. */
+    private static List<String> backers(
+            RecoveryGate.Report candidate, List<String> electors, Map<String, RecoveryGate.Report> reports) {
+        Machine.Position last = candidate.logPosition().last();
+        return electors.stream()
+                .filter(node -> !candidate.outOfReach().contains(node))
+                .filter(node -> reports.get(node).logPosition().last().compareTo(last) <= 0)
+                .toList();
     }
 
     /** A newcomer that knows of the same voters, and is not yet among them, has nothing committed that they all lack. */
@@ -191,7 +214,8 @@ final class RecoveryElection {
     }
 
     /** Promises first itself, which freezes the log that it claims with. */
-    private CompletableFuture<Boolean> claim(Voters voters, Map<String, RecoveryGate.Report> reports) {
+    private CompletableFuture<Boolean> claim(Voters voters, Canvass canvass) {
+        Map<String, RecoveryGate.Report> reports = canvass.reports();
         String self = transport.self();
         long term = 1
                 + reports.values().stream()
@@ -202,9 +226,11 @@ final class RecoveryElection {
                 voters.all().stream().filter(node -> !node.equals(self)).toList();
         List<String> heard = List.copyOf(reports.keySet());
         return promise(
+                        canvass,
                         self,
                         new Claim(group, term, reports.get(self).logPosition().last(), heard))
-                .thenCompose(own -> askAll(others, node -> promise(node, new Claim(group, term, own.last(), heard)))
+                .thenCompose(own -> Canvass.askAll(
+                                others, node -> promise(canvass, node, new Claim(group, term, own.last(), heard)))
                         .thenApply(promises -> log.voters().equals(voters) && take(term, own, promises)));
     }
 
@@ -214,22 +240,12 @@ final class RecoveryElection {
         return gate.choose(term, own);
     }
 
-    private CompletableFuture<RecoveryGate.Promise> promise(String node, Claim claim) {
-        return transport.call(node, PROMISE, claim, PROMISE_TIMEOUT).thenApply(answer -> {
+    private CompletableFuture<RecoveryGate.Promise> promise(Canvass canvass, String node, Claim claim) {
+        return canvass.claim(node, claim).thenApply(answer -> {
             if (answer.wantsMembers()) {
                 membersWanted.set(true);
             }
             return answer.promise().orElseThrow();
         });
-    }
-
-    /** Fails unless every node answers. */
-    private static <R> CompletableFuture<Map<String, R>> askAll(
-            List<String> nodes, Function<String, CompletableFuture<R>> ask) {
-        Map<String, R> answers = Collections.synchronizedMap(new TreeMap<>());
-        return CompletableFuture.allOf(nodes.stream()
-                        .map(node -> ask.apply(node).thenAccept(answer -> answers.put(node, answer)))
-                        .toArray(CompletableFuture[]::new))
-                .thenApply(_ -> answers);
     }
 }

@@ -2,11 +2,12 @@ package io.cutline.cluster.raft;
 
 import io.cutline.core.wire.Added;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /**
- * Decides what one replica may do in its group. Only the term of its last promise is stored: after each start it is recovering.
+ * Decides what one replica may do in its group. After each start it is recovering, whatever it has stored.
  *
  * <pre>
  * Recovering ── a leader's admission ──▶ Admitted ── applied up to the index ──▶ Trusted
@@ -43,7 +44,11 @@ final class RecoveryGate {
     /** Why an append was turned away: it named another nonce, or the replica still waits to be admitted. */
     public record Refusal(long nonce, boolean recovering) {}
 
-    /** A replica's answer to a recovery election. */
+    /**
+     * A replica's answer to a recovery election.
+     *
+     * @param outOfReach nodes that are running, but that it has lately been unable to call
+     */
     public record Report(
             long term,
             boolean trusted,
@@ -51,7 +56,12 @@ final class RecoveryGate {
             Voters voters,
             LogPosition logPosition,
             @Added(tag = 0) long nonce,
-            @Added(tag = 1) Optional<Incumbents> incumbents) {}
+            @Added(tag = 1) Optional<Incumbents> incumbents,
+            @Added(tag = 2, skippable = true) List<String> outOfReach) {
+        Report unableToCall(List<String> nodes) {
+            return new Report(term, trusted, leading, voters, logPosition, nonce, incumbents, nodes);
+        }
+    }
 
     /** Only the log bears on safety. Among equal logs, the replica with the least to replay is ready soonest. */
     public record LogPosition(Machine.Position last, boolean eligible, long appliedIndex, boolean preferred) {
@@ -121,6 +131,13 @@ final class RecoveryGate {
     /** Whether this replica's vote or term may count with a caller that takes {@code incumbent} for its nonce. */
     boolean isTrustedAs(Optional<Long> incumbent) {
         return incumbent.orElse(nonce) == nonce && isTrusted();
+    }
+
+    /** Called in turn with the replica's messages. */
+    void recordTrust() {
+        if (!log.wasEverTrusted() && isTrusted()) {
+            log.storeTrust();
+        }
     }
 
     Incumbents incumbents() {
@@ -215,7 +232,8 @@ final class RecoveryGate {
                 log.voters(),
                 logPosition,
                 nonce,
-                Optional.of(incumbents));
+                Optional.of(incumbents),
+                List.of());
     }
 
     private boolean isLeading() {

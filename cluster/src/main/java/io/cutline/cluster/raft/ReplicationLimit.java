@@ -5,7 +5,6 @@ import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftPeerProto;
-import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 
@@ -42,22 +41,19 @@ final class ReplicationLimit {
                 leader.getRaftLog().getFlushIndex());
     }
 
-    /**
-     * An old entry that makes the follower the only voter is sent with today's voters instead. A replica that was refilled
-     * just that far would otherwise elect itself, ask nobody, and lead with a fraction of the log.
-     */
-    LogEntryProto withoutTimeAlone(LogEntryProto entry) {
-        RaftConfigurationProto old = entry.getConfigurationEntry();
-        boolean past = entry.getIndex() < leader.getRaftConf().getLogEntryIndex();
-        if (!past || !new Voters(names(old.getPeersList()), names(old.getOldPeersList())).hasAlone(node)) {
+    /** The entry as the follower should get it: see {@link Voters#standInFor}. */
+    LogEntryProto fitToEndItsLog(LogEntryProto entry) {
+        RaftConfiguration today = leader.getRaftConf();
+        if (!entry.hasConfigurationEntry() || entry.getIndex() >= today.getLogEntryIndex()) {
             return entry;
         }
-        return entry.toBuilder()
-                .setConfigurationEntry(RaftConfigurationProto.newBuilder()
-                        .addAllPeers(leader.getRaftConf().getCurrentPeers().stream()
-                                .map(RaftPeer::getRaftPeerProto)
-                                .toList()))
-                .build();
+        RaftConfigurationProto old = entry.getConfigurationEntry();
+        return new Voters(names(old.getPeersList()), names(old.getOldPeersList()))
+                .standInFor(node, RatisRun.votersIn(today))
+                .map(voters -> entry.toBuilder()
+                        .setConfigurationEntry(RatisRun.configurationOf(voters))
+                        .build())
+                .orElse(entry);
     }
 
     private static List<String> names(List<RaftPeerProto> peers) {

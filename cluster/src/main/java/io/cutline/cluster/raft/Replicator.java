@@ -206,7 +206,7 @@ final class Replicator extends LogAppenderBase {
                     bytes < RatisProperties.BATCH_BYTES
                             && from + entries.size() < end
                             && (entry = getRaftLog().get(from + entries.size())) != null; ) {
-                entries.add(replicationLimit.withoutTimeAlone(entry));
+                entries.add(replicationLimit.fitToEndItsLog(entry));
                 bytes += entry.getSerializedSize();
             }
             return entries;

@@ -1,5 +1,7 @@
 package io.cutline.cluster.state;
 
+import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +26,11 @@ public record IndexInfo(
     /** The shard that holds a document. This is part of the format on disk. */
     public static int shardOf(String id, int shards) {
         return Math.floorMod(StringHelper.murmurhash3_x86_32(new BytesRef(id), 0), shards);
+    }
+
+    /** Not INDEX_NOT_FOUND, since the name is taken. */
+    public static CutlineException notOpen(String name) {
+        return ErrorCode.UNAVAILABLE.error("index [", name, "] exists, but some of its shards have no leader yet");
     }
 
     public int shardOf(String id) {

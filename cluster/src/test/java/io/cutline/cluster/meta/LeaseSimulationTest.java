@@ -79,6 +79,16 @@ class LeaseSimulationTest {
         });
     }
 
+    /** Its groups may be waiting for it, to hold their recovery elections. */
+    @Test
+    void aNodeThatStartsBesideABrokenLinkToTheLeaderJoins() throws IOException {
+        World world = new World(1);
+        world.sim.network().isolate("n0", List.of("n3"));
+        world.start("n3", folder);
+        assertThat(world.sim.runUntil(() -> world.isLeased("n3"), Duration.ofSeconds(20)))
+                .isTrue();
+    }
+
     @Test
     void aDeletionWaitsForADeadNodeOnlyUntilItsLeaseHasLapsed() {
         World world = new World(1);

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A group has left three nodes, and is coming back to two of them. The third has heard of neither move. */
 class FormerVoterTest {
@@ -25,16 +27,25 @@ class FormerVoterTest {
     }
 
     private static ModelRaft start(Simulation sim, String name, List<String> members) {
-        return start(sim, name, members, new ModelRaft.Disk());
+        return start(sim, name, members, new Disk());
     }
 
-    private static ModelRaft start(Simulation sim, String name, List<String> members, ModelRaft.Disk disk) {
+    private static ModelRaft start(Simulation sim, String name, List<String> members, Disk disk) {
+        return start(sim, name, members, members, disk);
+    }
+
+    private static ModelRaft start(Simulation sim, String name, List<String> members, List<String> target, Disk disk) {
         return new ModelRaft(
-                sim.start(name), disk, members, sim.random(), ModelRaft.Bug.NONE, new Owner(members, List.of()));
+                sim.start(name), disk, members, sim.random(), ModelRaft.Bug.NONE, new Owner(target, List.of()));
     }
 
-    @Test
-    void itIsNotElectedByItsFormerPeersEmptyReplicas() {
+    static List<List<String>> targets() {
+        return List.of(NOW, BEFORE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("targets")
+    void itIsNotElectedByItsFormerPeersEmptyReplicas(List<String> target) {
         Seeds.run(10, 100, seed -> {
             Simulation sim = new Simulation(seed);
             List<ModelRaft> replicas =
@@ -45,8 +56,8 @@ class FormerVoterTest {
             sim.network().isolate("f", List.of("d", "e"));
             sim.run(Duration.ofSeconds(20));
 
-            start(sim, "d", NOW);
-            start(sim, "e", NOW);
+            start(sim, "d", NOW, target, new Disk());
+            start(sim, "e", NOW, target, new Disk());
             sim.network().heal();
             assertThat(sim.runUntil(left::leads, Duration.ofSeconds(30)))
                     .as("it leads")
@@ -54,13 +65,13 @@ class FormerVoterTest {
         });
     }
 
-    /** The price of that rule. The log has swapped c, which is dead, for d, and the metadata has yet to record it. */
+    /** The log has swapped c, which is dead, for d, and the metadata has yet to record it. */
     @Test
-    void expectedToFailTwoRestartsAtTheEndOfAMoveWaitForTheDeadMember() {
+    void twoRestartsAtTheEndOfAMoveDoNotWaitForTheDeadMember() {
         List<String> voters = List.of("a", "b", "d");
         Seeds.run(10, 100, seed -> {
             Simulation sim = new Simulation(seed);
-            Map<String, ModelRaft.Disk> disks = Map.of("b", new ModelRaft.Disk(), "d", new ModelRaft.Disk());
+            Map<String, Disk> disks = Map.of("b", new Disk(), "d", new Disk());
             Map<String, ModelRaft> replicas = new TreeMap<>();
             replicas.put("a", start(sim, "a", voters));
             Runnable startOthers = () ->
@@ -74,10 +85,6 @@ class FormerVoterTest {
             startOthers.run();
             replicas.values().forEach(replica -> replica.expectMembers(NOW));
             sim.network().heal();
-            assertThat(sim.runUntil(whole, Duration.ofSeconds(60))).isFalse();
-
-            // As when an operator has let it go on without c.
-            replicas.values().forEach(replica -> replica.expectMembers(voters));
             assertThat(sim.runUntil(whole, Duration.ofSeconds(60))).isTrue();
         });
     }

@@ -1,7 +1,6 @@
 package io.cutline.cluster.raft;
 
 import io.cutline.cluster.raft.ModelRaft.Bug;
-import io.cutline.cluster.raft.ModelRaft.Disk;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -2,10 +2,12 @@ package io.cutline.cluster.raft;
 
 import static io.cutline.cluster.raft.TestGroup.eventually;
 import static io.cutline.cluster.raft.TestGroup.throughout;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,44 @@ class HalfChangedTest {
             throughout().until(() -> group.currentLeader().isEmpty());
 
             group.start("c");
+            group.assertWhole();
+        }
+    }
+
+    /** Wherever a fault cut its log short, it could then stand. */
+    @Test
+    void aReplicaIsNotRefilledWithTheEntryThatHalfAddedIt() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b")) {
+            group.start("c");
+            group.leader("a").replica.changeMembers(THREE).join();
+            group.assertWhole();
+            group.stop("c");
+            group.wipe("c");
+            AtomicBoolean halfAdded = new AtomicBoolean();
+            group.beforeAppendTo = (node, entries) -> {
+                if (node.equals("c") && holdsAChange(entries)) {
+                    halfAdded.set(true);
+                }
+            };
+            group.start("c");
+            group.assertWhole();
+            assertThat(halfAdded).isFalse();
+        }
+    }
+
+    @Test
+    void aNewcomerRemembersThatItWasFilledAndDoesNotWaitForTheMemberThatItReplaced() throws IOException {
+        List<String> target = List.of("a", "b", "d");
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.start("d");
+            group.leader("a").replica.changeMembers(target).join();
+            group.stop("c");
+            group.assertWhole();
+            group.stop("b", "d");
+
+            for (String name : List.of("b", "d")) {
+                group.open(name, THREE).replica.expectMembers(THREE, target);
+            }
             group.assertWhole();
         }
     }

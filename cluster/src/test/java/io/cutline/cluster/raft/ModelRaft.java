@@ -3,7 +3,6 @@ package io.cutline.cluster.raft;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.simulation.SimNode;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,32 +70,6 @@ final class ModelRaft implements LogView {
             long term, RecoveryGate.Pass pass, Machine.Position previous, List<Entry> entries, long commit) {}
 
     public record Reply(long term, boolean agreed, Optional<RecoveryGate.Refusal> refusal) {}
-
-    /** Everything is synced at once. Losing it is a separate fault. */
-    static final class Disk {
-        long term;
-        long promisedTerm;
-        String vote = "";
-        final List<Entry> log = new ArrayList<>();
-
-        /** The index of the last configuration, or -1. */
-        int configured() {
-            int index = log.size() - 1;
-            while (index >= 0 && log.get(index).current().isEmpty()) {
-                index--;
-            }
-            return index;
-        }
-
-        Disk duplicate() {
-            Disk replica = new Disk();
-            replica.term = term;
-            replica.promisedTerm = promisedTerm;
-            replica.vote = vote;
-            replica.log.addAll(log);
-            return replica;
-        }
-    }
 
     /** Says who should vote, and is told of what the invariants are about. */
     interface Owner {
@@ -171,6 +144,7 @@ final class ModelRaft implements LogView {
         node.serve(
                 RecoveryElection.PROMISE,
                 (_, claim) -> CompletableFuture.completedFuture(recoveryElection.answer(claim)));
+        Canvass.serve(node);
         expectMembers(members);
         if (bug == Bug.LOGGED_VOTERS_SUFFICE || bug == Bug.ELECTION_BY_A_MAJORITY) {
             recoveryElection.trustVoters();
@@ -182,17 +156,17 @@ final class ModelRaft implements LogView {
     }
 
     private RecoveryGate.Report report() {
-        RecoveryGate.Report report = gate.report();
-        RecoveryGate.LogPosition logPosition = report.logPosition();
+        RecoveryGate.Report report = recoveryElection.report();
         return bug == Bug.STOPPED_VOTER_COUNTED && report.trusted()
                 ? new RecoveryGate.Report(
                         report.term(),
                         true,
                         report.leading(),
                         report.voters(),
-                        new RecoveryGate.LogPosition(logPosition.last(), true, -1, false),
+                        new RecoveryGate.LogPosition(last(), true, -1, false),
                         report.nonce(),
-                        report.incumbents())
+                        report.incumbents(),
+                        report.outOfReach())
                 : report;
     }
 
@@ -223,6 +197,7 @@ final class ModelRaft implements LogView {
     }
 
     private void tick() {
+        gate.recordTrust();
         if (leads()) {
             lead();
         } else if (node.nanoTime() - standAtNanos >= 0) {
@@ -454,9 +429,11 @@ final class ModelRaft implements LogView {
 
     private Entry entryFor(String peer, int index) {
         Entry entry = disk.log.get(index);
-        return entry.voters().hasAlone(peer) && index < disk.configured() && bug != Bug.REFILLED_WITH_ITS_TIME_ALONE
-                ? new Entry(entry.term(), entry.value(), configuration().current(), List.of())
-                : entry;
+        return entry.voters()
+                .standInFor(peer, configuration())
+                .filter(_ -> index < disk.configured() && bug != Bug.REFILLED_WITH_ITS_TIME_ALONE)
+                .map(voters -> new Entry(entry.term(), entry.value(), voters, List.of()))
+                .orElse(entry);
     }
 
     private Reply onAppend(String from, Append append) {
@@ -546,6 +523,16 @@ final class ModelRaft implements LogView {
     @Override
     public void storePromise(long term) {
         disk.promisedTerm = term;
+    }
+
+    @Override
+    public boolean wasEverTrusted() {
+        return disk.everTrusted;
+    }
+
+    @Override
+    public void storeTrust() {
+        disk.everTrusted = true;
     }
 
     @Override

@@ -28,6 +28,14 @@ class RecoveryGateTest {
         }
 
         @Override
+        public boolean wasEverTrusted() {
+            return false;
+        }
+
+        @Override
+        public void storeTrust() {}
+
+        @Override
         public long term() {
             return LAST.term();
         }

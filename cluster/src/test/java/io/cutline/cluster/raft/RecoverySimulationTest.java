@@ -34,10 +34,14 @@ class RecoverySimulationTest {
         Seeds.run(300, seed -> assertThat(moving(seed, Bug.NONE).run()).isEmpty());
     }
 
-    /** What is left of bug 33: nothing is lost, but the best log is one that may not stand. */
     @Test
-    void expectedToFailThreeFaultsWhileTwoVotersAddAThirdStillLeaveNoLeader() {
-        assertThat(moving(9613, Bug.NONE).run()).get().asString().contains("recover");
+    void threeFaultsWhileTwoVotersAddAThirdLeaveALeader() {
+        Seeds.run(20, 200, seed -> assertThat(new HalfAddedStory(seed).run()).isEmpty());
+    }
+
+    @Test
+    void oneBrokenLinkStopsNoRecoveryElection() {
+        Seeds.run(300, 1000, seed -> assertThat(new BrokenLinkStory(seed).run()).isEmpty());
     }
 
     @Test

@@ -51,6 +51,7 @@ final class TestGroup implements AutoCloseable {
     private final List<String> founders;
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
+    private final Set<List<String>> barredCalls = ConcurrentHashMap.newKeySet();
     private final Map<Sender, Duration> delays = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
@@ -91,7 +92,7 @@ final class TestGroup implements AutoCloseable {
                                 .getEntriesList());
             }
             CompletableFuture<R> reply = new CompletableFuture<>();
-            if (!cutLinks.contains(List.of(self(), node))) {
+            if (!cutLinks.contains(List.of(self(), node)) && !barredCalls.contains(List.of(self(), node))) {
                 late(new Sender(self(), rpc.lane()), CompletableFuture.completedFuture(request))
                         .thenCompose(_ -> late(new Sender(node, rpc.lane()), network.call(node, rpc, request, timeout)))
                         .whenComplete((value, failure) -> {
@@ -214,6 +215,11 @@ final class TestGroup implements AutoCloseable {
         cutLinks.add(List.of(from, to));
     }
 
+    /** As a firewall may: it can still answer that node's calls. */
+    void barCalls(String from, String to) {
+        barredCalls.add(List.of(from, to));
+    }
+
     void isolate(String name) {
         for (String other : nodes.keySet()) {
             if (!other.equals(name)) {
@@ -238,8 +244,13 @@ final class TestGroup implements AutoCloseable {
                         value -> value, CompletableFuture.delayedExecutor(delay.toNanos(), TimeUnit.NANOSECONDS));
     }
 
-    void heal() {
+    void mendLinks() {
         cutLinks.clear();
+    }
+
+    void heal() {
+        mendLinks();
+        barredCalls.clear();
         delays.clear();
     }
 
