@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -31,12 +33,16 @@ import java.util.stream.Stream;
  * says as much as any voter's, and it is enough to have heard from those that the group is moving to.
  */
 final class RecoveryElection {
-    /** @param heard the nodes whose reports the claim rests on */
+    /**
+     * @param heard the nodes whose reports the claim rests on
+     * @param ofTwoVoters whether the claimant's log names just two
+     */
     public record Claim(
             UUID group,
             long term,
             Machine.Position last,
-            @Added(tag = 0) List<String> heard) {}
+            @Added(tag = 0) List<String> heard,
+            @Added(tag = 1, skippable = true) boolean ofTwoVoters) {}
 
     /** @param wantsMembers it was refused because some member had not been heard */
     public record Answer(
@@ -127,15 +133,20 @@ final class RecoveryElection {
 
     /** Called in turn with the replica's other messages. */
     Answer answer(Claim claim) {
-        boolean heardEnough = knowsVoters
-                || members.filter(named -> named.contains(transport.self())
-                                || claim.heard().containsAll(named))
-                        .isPresent()
-                || (log.wasEverTrusted()
-                        && target.filter(claim.heard()::containsAll).isPresent());
-        return heardEnough
+        return knowsVoters || hasHeardEnough(claim)
                 ? new Answer(gate.promise(claim.term(), claim.last()), false)
                 : new Answer(Optional.empty(), true);
+    }
+
+    private boolean hasHeardEnough(Claim claim) {
+        Predicate<List<String>> allHeard = claim.heard()::containsAll;
+        // This replica may have added a third voter without the claimant, and then lost the disk that said so.
+        if (claim.ofTwoVoters()) {
+            return witnesses.filter(allHeard).isPresent();
+        }
+        return members.filter(allHeard.or(named -> named.contains(transport.self())))
+                        .isPresent()
+                || (log.wasEverTrusted() && target.filter(allHeard).isPresent());
     }
 
     private void tick() {
@@ -224,13 +235,13 @@ final class RecoveryElection {
                         .orElseThrow();
         List<String> others =
                 voters.all().stream().filter(node -> !node.equals(self)).toList();
-        List<String> heard = List.copyOf(reports.keySet());
+        Function<Machine.Position, Claim> claimWith =
+                last -> new Claim(group, term, last, List.copyOf(reports.keySet()), others.size() == 1);
         return promise(
                         canvass,
                         self,
-                        new Claim(group, term, reports.get(self).logPosition().last(), heard))
-                .thenCompose(own -> Canvass.askAll(
-                                others, node -> promise(canvass, node, new Claim(group, term, own.last(), heard)))
+                        claimWith.apply(reports.get(self).logPosition().last()))
+                .thenCompose(own -> Canvass.askAll(others, node -> promise(canvass, node, claimWith.apply(own.last())))
                         .thenApply(promises -> log.voters().equals(voters) && take(term, own, promises)));
     }
 

@@ -65,6 +65,35 @@ class FormerVoterTest {
         });
     }
 
+    /**
+     * Of two voters, a was elected while adding c, committed with c alone, and lost its disk. Running all along, b has heard nothing
+     * of that, and c is slow to return.
+     */
+    @Test
+    void aVoterThatMissedTheComingOfAThirdIsNotElectedByAnEmptyDisk() {
+        List<String> pair = List.of("a", "b");
+        Seeds.run(10, 100, seed -> {
+            Simulation sim = new Simulation(seed);
+            Disk kept = new Disk();
+            start(sim, "a", pair, kept);
+            ModelRaft behind = start(sim, "b", pair);
+            sim.run(Duration.ofSeconds(20));
+            sim.network().isolate("b", List.of("a"));
+            sim.run(Duration.ofSeconds(20));
+            Disk newcomers = kept.duplicate();
+            newcomers.log.add(new ModelRaft.Entry(newcomers.term, 0, NOW, List.of()));
+
+            start(sim, "a", NOW);
+            sim.network().heal();
+            assertThat(sim.runUntil(behind::leads, Duration.ofSeconds(30)))
+                    .as("it leads")
+                    .isFalse();
+
+            ModelRaft newcomer = start(sim, "c", NOW, newcomers);
+            assertThat(sim.runUntil(newcomer::leads, Duration.ofSeconds(60))).isTrue();
+        });
+    }
+
     /** The log has swapped c, which is dead, for d, and the metadata has yet to record it. */
     @Test
     void twoRestartsAtTheEndOfAMoveDoNotWaitForTheDeadMember() {

@@ -267,7 +267,7 @@ class StaleDiskTest {
             group.stop("a", "b", "c");
             group.start("a");
             RecoveryElection.Claim claim =
-                    new RecoveryElection.Claim(group.id(), 1000, new Machine.Position(999, 999), List.of());
+                    new RecoveryElection.Claim(group.id(), 1000, new Machine.Position(999, 999), List.of(), false);
             Supplier<Optional<RecoveryGate.Promise>> promise = () -> ((RatisReplica) group.node("a").replica)
                     .promise(claim)
                     .join()
