@@ -15,7 +15,7 @@ recent numbers. While a leader is stuck in an entry, new cuts keep the numbers f
 **Bounds.** A dead node holds nothing, but cannot be told from a paused one. So a precaution ends after 10 minutes, or when half the spare disk has gone since it began. The oldest also ends when the node's
 shards have had more writes since than the memtables' limit has room for at 64 bytes each, which is about 4 million for each GB of heap. The 64 bytes are an estimate from the data structures.
 
-**Tests.** `CutRetentionTest`, in simulated time. `LargeClusterTest` now looks at the leases that are in force, since there always is one.
+**Tests.** `CutRetentionTest`, in simulated time. The first form of the fix knew the spare disk only where a leader or a health call had asked for it, and `DataServiceTest.aNodeKnowsItsRoom…` guards that. `LargeClusterTest` now looks at the leases that are in force, since there always is one.
 
 **Cost.** Shards keep about 20 s of superseded rows, not 10, and a cut that was released is kept 20 s longer at most. While a node is down they keep up to 10 minutes of them, which takes disk and which scans must skip.
 That was not measured. No message or format changed.

@@ -36,6 +36,7 @@ import org.apache.lucene.index.CorruptIndexException;
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
 public final class DataService implements LocalShards, Timelines, AutoCloseable {
     private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(30);
+    private static final Duration GAUGE_DISK_EVERY = Duration.ofSeconds(1);
     private static final int MAX_QUEUED_READS = 10_000;
 
     private final String self;
@@ -58,6 +59,10 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             new LinkedBlockingQueue<>(MAX_QUEUED_READS),
             Thread.ofPlatform().name("group-reads-", 0).daemon().factory());
     private final Checkpoints checkpoints;
+    /** A thread of its own, since a disk can hang. */
+    private final ThreadScheduler diskGauge = new ThreadScheduler("disk space");
+
+    private volatile long spareDiskBytes;
 
     public DataService(
             Transport transport,
@@ -76,6 +81,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         this.wallClock = wallClock;
         transport.serve(GroupCalls.STATUS, (_, group) -> CompletableFuture.completedFuture(leading(group)));
         transport.serve(GroupCalls.REQUEST, (_, request) -> enqueue(request));
+        diskGauge.repeat(GAUGE_DISK_EVERY, () -> spareDiskBytes = Math.max(0, admission.spareBytes()));
         // Nodes that start together should not commit together.
         long everyMillis = CHECKPOINT_EVERY.toMillis();
         long firstMillis = everyMillis / 2 + Math.floorMod(self.hashCode() * 7919L, everyMillis / 2);
@@ -164,7 +170,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     @Override
     public Room room() {
-        return new Room(memory.supersededRows(), admission.lastSpareBytes());
+        return new Room(memory.supersededRows(), spareDiskBytes);
     }
 
     /** The most entries that any replica here knows to be committed, and has not applied. */
@@ -235,5 +241,6 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         checkpoints.close();
         reads.shutdown();
         holds.close();
+        diskGauge.close();
     }
 }

@@ -19,7 +19,6 @@ public final class WriteAdmission {
     private final FileStore disk;
     private final long reserveBytes;
     private final ChildPool underWay;
-    private volatile long lastSpareBytes;
 
     /** One that belongs to no node's pool. */
     WriteAdmission(Path dataFolder) throws IOException {
@@ -52,13 +51,12 @@ public final class WriteAdmission {
 
     /** True somewhat before writes are refused, which leaves time to hand over. */
     boolean isShortOfSpace() {
-        lastSpareBytes = Math.max(0, freeBytes() - 2 * reserveBytes);
-        return lastSpareBytes == 0;
+        return spareBytes() < 0;
     }
 
-    /** How far the disk was from {@link #isShortOfSpace} when that was last asked. */
-    long lastSpareBytes() {
-        return lastSpareBytes;
+    /** How much more the disk takes before it is short of space. */
+    long spareBytes() {
+        return freeBytes() - 2 * reserveBytes;
     }
 
     void release(int bytes) {

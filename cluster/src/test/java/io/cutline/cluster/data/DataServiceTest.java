@@ -122,6 +122,22 @@ class DataServiceTest {
         }
     }
 
+    @Test
+    void aNodeKnowsItsRoomOnDiskThoughItLeadsNothing() throws IOException {
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                DataService data = new DataService(
+                        transport,
+                        catalog,
+                        null,
+                        null,
+                        new WriteAdmission(folder),
+                        MemoryPool.withLimits(Map.of()),
+                        InstantSource.system())) {
+            await().atMost(Duration.ofSeconds(60)).until(() -> data.room().diskBytes() > 0);
+        }
+    }
+
     private static void applyAnEntry(GroupReplica replica, GroupInfo group) {
         var leading = (GroupCalls.Leading.Yes) await().atMost(Duration.ofSeconds(60))
                 .until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
