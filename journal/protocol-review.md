@@ -86,7 +86,7 @@ Key filters, spilling, divided joins, projections, packed documents and shared r
 and hangs, and reading found none. `StrainedTest` forces the first three on the small tables of the comparison with
 PostgreSQL, and checks that they were reached. Its first run found a divided join that failed with an index out of bounds.
 That was gone after 6695ab8, which had landed meanwhile and keeps a share's reports apart from the whole query's; I did
-not trace it. Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
+not trace it ([that was done later](bug-50-divided-join.md)). Then 9,000 random joins (3,000 on three new seeds, under three settings) and the 347 handwritten cases under
 each setting gave PostgreSQL's answers. Nothing is written during those queries, and no node fails.
 
 ## A third look
