@@ -19,9 +19,25 @@ the scripts show them. The four scripts said `ok`, once each.
 **Cost.** Statements that wait at the door now count. At 1 GB some 450 with lists of 2,000 values fill the memory for queries, and further ones get 53xxx where they used to wait, or to end the node. A client that binds one long unnamed
 statement again after each Sync has it read again each time. A session that is over `session_memory` cannot `SET`. Speed was not measured. No format or protocol changed.
 
-**Left.** A port still takes 8,192 connections whatever the heap, and each has uncharged its own objects, its startup settings, a short statement, and up to 64 KB of a message that it is sending. The estimate of 200 bytes a token is for
+**Left.** A port still takes 8,192 connections whatever the heap, and each has uncharged its own objects and up to 2 KB of a message. The estimate of 200 bytes a token is for
 ordinary plans. Named statements are never taken back, so sessions that keep enough of them have other queries refused.
 
 **Attacked.** Someone who had not written the fix staged what is left, and it does end a node. 8,000 idle connections did no harm at 256 or 512 MB, but the heap ran out at both once each had sent
-most of a statement of 65,000 bytes. `half_sent_statements_end_node.py` shows it, and is expected to fail. No fix was tried. `Input` lets the first 64 KB of a message in free, so that a full node still takes
-short statements; a fix could bound those bytes for all connections together.
+most of a statement of 65,000 bytes. `half_sent_statements_end_node.py` shows it.
+
+## Requests that stop halfway
+
+`Input` let the first 64 KB of a message in free, so that a full node still took short statements. `unfinished_requests_end_node.py` tries its siblings, with 7,000 connections to a node of 256 MB.
+After four of its six shapes the node had ended or no longer answered: HTTP heads that never end, the body of a request that has been refused, one byte of a gzipped body, and rows that wait for a Sync.
+
+- SQL messages of 2 to 64 KB have a `Budget` of their own, as large as an eighth of the pool. That is 70 MB at 1 GB, so 900 clients can all send 64 KB at once. As with long messages, a slow sender gives way, with 53000.
+- A connection sends what it has gathered before it waits for its client, if that is over 2 KB. Its greeting is not kept.
+- What Netty has parsed of a head counts against a sixteenth of the heap (`HeadMeter`), beyond which the connections that hold the most are closed.
+- A head of over 4 KB is charged while its body is awaited, and so is gzip's buffer, now of 8 KB. A head is emptied before a refused body is skipped.
+
+**Tests.** `PgProtocolTest.aShortMessageThatIsHalfSentIsChargedAndGivesWayToAnother` and `manyRowsAreNotKeptUntilAClientSyncs`, `HttpProtocolTest.aLargeHeadAndTheBufferForGzipAreChargedWhileTheBodyIsAwaited`
+and `DoorTest.headsThatNeverEndAreBoundedInTotalAndTheLargestGoFirst` failed with their parts of the fix taken out. The greeting and the emptied head have no unit test. Both scripts said `ok`, once each.
+
+**Cost.** While the new budget is full, a statement of over 2 KB gets 53000 and loses its connection, as a long one always did. Speed was not measured. No format or protocol changed.
+
+**Left.** Buffers outside the heap are bounded for each connection only: one read that a statement has yet to get to, what a client does not read, and TLS's. An HTTP connection has a thread, and keeps a buffer as large as its longest head.

@@ -7,6 +7,7 @@ import io.cutline.core.access.Right;
 import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.ThreadScheduler;
+import io.cutline.core.settings.NodeSetting;
 import io.cutline.cut.CutService;
 import io.cutline.exec.coordinator.EngineSettings;
 import io.cutline.exec.coordinator.QueryEngine;
@@ -143,11 +144,13 @@ public final class Node implements AutoCloseable {
         cuts.start();
         warmUp.run(cluster, config.seeds());
         Budget bodies = new Budget(cluster.memory().child(MemoryUse.HTTP_REQUESTS));
-        Budget messages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
+        Budget longMessages = new Budget(cluster.memory().child(MemoryUse.SQL_REQUESTS));
+        // Beside the pool, so that short statements still get in when that is full.
+        Budget shortMessages = new Budget(NodeSetting.MEMORY.value() / 8);
         measure();
         ports.listen(
                 sql,
-                new PgProtocol(clientSessions(), messages, meters, security),
+                new PgProtocol(clientSessions(), shortMessages, longMessages, meters, security),
                 Thread.ofVirtual().name("sql-", 0).factory());
         // Virtual threads are never preempted, so a few busy queries could hold up writes that shared their carriers.
         ports.listen(

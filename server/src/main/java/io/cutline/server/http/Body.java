@@ -25,6 +25,7 @@ import java.util.Locale;
 final class Body extends InputStream {
     private static final int MAX_BYTES = 100 << 20;
     private static final int STEP_BYTES = 64 << 10;
+    private static final int GZIP_BUFFER_BYTES = 8 << 10;
     private static final Duration MAX_PAUSE = Duration.ofSeconds(60);
 
     private enum State {
@@ -124,10 +125,15 @@ final class Body extends InputStream {
                 head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity").toLowerCase(Locale.ROOT);
         return switch (encoding) {
             case "identity" -> this;
-            case "gzip", "x-gzip" -> hasMore() ? new WholeGzip(this, STEP_BYTES) : this;
+            case "gzip", "x-gzip" -> hasMore() ? gunzipped() : this;
             default ->
                 throw ErrorCode.BAD_REQUEST.error("content encoding [", encoding, "] is not supported; use gzip");
         };
+    }
+
+    private InputStream gunzipped() throws IOException {
+        memory.grow(GZIP_BUFFER_BYTES);
+        return new WholeGzip(this, GZIP_BUFFER_BYTES);
     }
 
     private boolean hasMore() throws IOException {

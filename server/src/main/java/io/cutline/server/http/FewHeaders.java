@@ -7,7 +7,7 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 
 /** Limits the number of a request's headers. Netty limits only their text, and 8 KB of short ones take 300 KB once parsed. */
-record FewHeaders(DefaultHttpHeadersFactory rules) implements HttpHeadersFactory {
+record FewHeaders(DefaultHttpHeadersFactory rules, HeadMeter meter) implements HttpHeadersFactory {
     private static final int MOST = 200;
 
     @Override
@@ -18,6 +18,7 @@ record FewHeaders(DefaultHttpHeadersFactory rules) implements HttpHeadersFactory
                 if (size() >= MOST) {
                     throw new TooLongHttpHeaderException("it has more than " + MOST + " headers");
                 }
+                meter.add(name, value.toString());
                 return super.add(name, value);
             }
         };

@@ -6,6 +6,7 @@ import io.cutline.core.access.Caller;
 import io.cutline.server.net.Budget;
 import io.cutline.server.net.Client;
 import io.cutline.server.net.ClientGone;
+import io.cutline.server.net.Inboxes;
 import io.cutline.server.net.Protocol;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class HttpProtocol implements Protocol {
     private static final Logger LOG = LoggerFactory.getLogger(HttpProtocol.class);
 
+    /** Enough for an ordinary head, so that a node that is full still answers requests that have no body. */
+    private static final long FREE_HEAD_BYTES = 4 << 10;
+
     private final Router router;
     private final Authenticator authenticator;
     private final Budget budget;
@@ -41,11 +45,12 @@ public final class HttpProtocol implements Protocol {
 
     @Override
     public List<ChannelHandler> codecs() {
+        HeadMeter meter = new HeadMeter();
         ChannelHandler http = new HttpServerCodec(new HttpDecoderConfig()
                 .setMaxChunkSize(64 << 10)
-                .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory()))
-                .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory())));
-        return Stream.concat(authenticator.encryption().stream(), Stream.of(http))
+                .setHeadersFactory(new FewHeaders(DefaultHttpHeadersFactory.headersFactory(), meter))
+                .setTrailersFactory(new FewHeaders(DefaultHttpHeadersFactory.trailersFactory(), meter)));
+        return Stream.concat(authenticator.encryption().stream(), Stream.of(http, meter))
                 .toList();
     }
 
@@ -58,13 +63,19 @@ public final class HttpProtocol implements Protocol {
     public void serve(Client client) {
         boolean open = true;
         while (open) {
-            HttpRequest head = (HttpRequest) client.receive(Client.FOREVER);
-            Budget.Share memory = budget.newShare();
-            try (Body body = new Body(client, head, memory)) {
-                open = exchange(client, head, body, memory) && body.isSkippable();
-            } finally {
-                ReferenceCountUtil.release(head);
-            }
+            open = serve(client, (HttpRequest) client.receive(Client.FOREVER));
+        }
+    }
+
+    private boolean serve(Client client, HttpRequest head) {
+        Budget.Share memory = budget.newShare();
+        try (Body body = new Body(client, head, memory)) {
+            boolean open = exchange(client, head, body, memory) && body.isSkippable();
+            // It is charged no longer, and the rest of a body that was refused may be slow to come.
+            head.setUri("").headers().clear();
+            return open;
+        } finally {
+            ReferenceCountUtil.release(head);
         }
     }
 
@@ -85,6 +96,10 @@ public final class HttpProtocol implements Protocol {
 
             Map<String, String> params = route.bind(target);
             route.guard().check(caller, params);
+            long headBytes = Inboxes.weight(head);
+            if (headBytes > FREE_HEAD_BYTES) {
+                memory.grow(headBytes);
+            }
             byte[] bytes = body.readWhole();
             // The body came as slowly as its sender liked, and the user may have changed meanwhile.
             caller = authenticator.admit(head.headers(), client);

@@ -42,6 +42,9 @@ public final class Client {
     /** Whether the connection's thread has ended. Used on the event loop only. */
     private boolean finished;
 
+    /** The event by which a codec tells how much it holds of a message that has yet to arrive in full. */
+    public record Unfinished(long bytes) {}
+
     /** @param visit present if the client has yet to log in */
     Client(SocketChannel channel, Door door, Optional<Strangers.Visit> visit) {
         this.channel = channel;
@@ -212,6 +215,7 @@ public final class Client {
     private synchronized void discardInput() {
         discarded = true;
         inboxes.forget(this);
+        door.ofCodecs().forget(this);
         for (Object message = inbox.poll(); message != null; message = inbox.poll()) {
             ReferenceCountUtil.release(message);
         }
@@ -230,14 +234,31 @@ public final class Client {
         inbox.add(message);
     }
 
+    private synchronized void note(Unfinished unfinished) {
+        door.ofCodecs().forget(this);
+        door.ofCodecs().charge(this, discarded ? 0 : unfinished.bytes());
+    }
+
+    private static void dropExcess(Inboxes of) {
+        of.excess().ifPresent(fullest -> {
+            fullest.discardInput();
+            fullest.drop();
+        });
+    }
+
     private final class Receiver extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             enqueue(message);
-            inboxes.excess().ifPresent(fullest -> {
-                fullest.discardInput();
-                fullest.drop();
-            });
+            dropExcess(inboxes);
+        }
+
+        @Override
+        public void userEventTriggered(ChannelHandlerContext context, Object event) {
+            if (event instanceof Unfinished unfinished) {
+                note(unfinished);
+                dropExcess(door.ofCodecs());
+            }
         }
 
         @Override

@@ -9,16 +9,24 @@ import java.util.concurrent.Semaphore;
  * What the connections to one port may hold. Those that have yet to log in are counted apart, so that they can take nothing from
  * those that have.
  *
+ * @param ofCodecs what codecs hold of messages that have yet to arrive in full
  * @param places for clients of this port that have logged in
  * @param files for those of all ports
  */
-record Door(Strangers strangers, Inboxes ofStrangers, Inboxes ofUsers, Semaphore places, Semaphore files) {
+record Door(
+        Strangers strangers,
+        Inboxes ofStrangers,
+        Inboxes ofUsers,
+        Inboxes ofCodecs,
+        Semaphore places,
+        Semaphore files) {
     private static final int MAX_CLIENTS_PER_PORT = 8192;
 
     /** Makes the doors of one node, which share their memory and their files. */
     static final class Maker {
         private final Inboxes ofStrangers;
         private final Inboxes ofUsers;
+        private final Inboxes ofCodecs;
         private final Semaphore files;
 
         Maker() {
@@ -28,11 +36,13 @@ record Door(Strangers strangers, Inboxes ofStrangers, Inboxes ofUsers, Semaphore
         Maker(long heapBytes, long openFiles) {
             ofStrangers = new Inboxes(heapBytes / 16);
             ofUsers = new Inboxes(heapBytes / 4);
+            ofCodecs = new Inboxes(heapBytes / 16);
             files = new Semaphore(Math.clamp(openFiles / 2, 1, Integer.MAX_VALUE));
         }
 
         Door newDoor() {
-            return new Door(new Strangers(), ofStrangers, ofUsers, new Semaphore(MAX_CLIENTS_PER_PORT), files);
+            return new Door(
+                    new Strangers(), ofStrangers, ofUsers, ofCodecs, new Semaphore(MAX_CLIENTS_PER_PORT), files);
         }
     }
 

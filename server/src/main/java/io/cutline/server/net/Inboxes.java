@@ -16,10 +16,10 @@ import java.util.Optional;
  * <p>Connections read ahead only while the total is low. After that each reads only when it has nothing, and should even that be
  * too much, the fullest are dropped.
  */
-final class Inboxes {
+public final class Inboxes {
     private static final int READ_AHEAD_BYTES = 256 << 10;
     private static final int MESSAGE_OVERHEAD_BYTES = 512;
-    private static final int HEADER_OVERHEAD_BYTES = 128;
+    private static final long HEADER_OVERHEAD_BYTES = 128;
 
     private final long limitBytes;
 
@@ -33,7 +33,7 @@ final class Inboxes {
     }
 
     /** About what a message takes in memory. */
-    static long weight(Object message) {
+    public static long weight(Object message) {
         return MESSAGE_OVERHEAD_BYTES
                 + switch (message) {
                     case ByteBuf bytes -> bytes.readableBytes();
@@ -49,11 +49,13 @@ final class Inboxes {
         long bytes = 0;
         for (var each = headers.iteratorCharSequence(); each.hasNext(); ) {
             var header = each.next();
-            bytes += HEADER_OVERHEAD_BYTES
-                    + header.getKey().length()
-                    + header.getValue().length();
+            bytes += weightOfHeader(header.getKey(), header.getValue());
         }
         return bytes;
+    }
+
+    public static long weightOfHeader(CharSequence name, CharSequence value) {
+        return HEADER_OVERHEAD_BYTES + name.length() + value.length();
     }
 
     /** Adds to what a client holds, or takes from it, and says whether it may read more. */

@@ -82,10 +82,14 @@ final class Bytes {
         return buffer;
     }
 
+    boolean hasGrown() {
+        return array.length > FIRST_CAPACITY;
+    }
+
     /** Gives up the room that it has grown. It must be empty. */
     void shrink() {
         assert size == 0;
-        array = array.length > FIRST_CAPACITY ? new byte[FIRST_CAPACITY] : array;
+        array = hasGrown() ? new byte[FIRST_CAPACITY] : array;
     }
 
     /** Takes the next bytes, and returns where they start. It may replace {@link #array}. */

@@ -12,15 +12,28 @@ import java.util.Arrays;
 /** The client's bytes, cut into messages. */
 final class Input implements AutoCloseable {
     private static final Duration MAX_PAUSE = Duration.ofSeconds(60);
-    private static final int SMALL_BYTES = 64 << 10;
+
+    /** A message of up to this size is always let in, so that a node that is full still takes a COMMIT. */
+    private static final int FREE_BYTES = 2 << 10;
+
+    /** Up to this size messages have a budget of their own, so that a few long ones cannot keep them out. */
+    private static final int SHORT_BYTES = 64 << 10;
 
     private final Client client;
-    private final Budget.Share memory;
+    private final Budget.Share ofShort;
+    private final Budget.Share ofLong;
+    private final Runnable beforeWaiting;
     private ByteBuf piece = Unpooled.EMPTY_BUFFER;
 
-    Input(Client client, Budget.Share memory) {
+    /** That of the message in hand. */
+    private Budget.Share memory;
+
+    Input(Client client, Budget.Share ofShort, Budget.Share ofLong, Runnable beforeWaiting) {
         this.client = client;
-        this.memory = memory;
+        this.ofShort = ofShort;
+        this.ofLong = ofLong;
+        this.beforeWaiting = beforeWaiting;
+        memory = ofShort;
     }
 
     /** Waits for the next message to begin. The one before it is then done with. */
@@ -35,6 +48,8 @@ final class Input implements AutoCloseable {
         if (length < Integer.BYTES || length > maxBytes) {
             throw ErrorCode.PROTOCOL_VIOLATION.error("invalid message length ", length, "; the most is ", maxBytes);
         }
+        memory.close();
+        memory = length <= SHORT_BYTES ? ofShort : ofLong;
         return new Message(read(length - Integer.BYTES));
     }
 
@@ -45,9 +60,9 @@ final class Input implements AutoCloseable {
         memory.close();
     }
 
-    /** Grows as bytes come, so that announcing a length ties nothing up. Small messages are always let in. */
+    /** Grows as bytes come, so that announcing a length ties nothing up. */
     private byte[] read(int length) {
-        byte[] bytes = new byte[Math.min(length, SMALL_BYTES)];
+        byte[] bytes = new byte[Math.min(length, FREE_BYTES)];
         int filled = 0;
         while (filled < length) {
             if (filled == bytes.length) {
@@ -66,6 +81,7 @@ final class Input implements AutoCloseable {
         while (!piece.isReadable()) {
             piece.release();
             piece = Unpooled.EMPTY_BUFFER;
+            beforeWaiting.run();
             piece = (ByteBuf) memory.receive(client, patience);
         }
         return piece;

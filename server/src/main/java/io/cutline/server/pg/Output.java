@@ -195,6 +195,14 @@ final class Output {
         }
     }
 
+    /** A client may take any time over its next message, so a buffer that has grown is not kept for it. */
+    void flushIfGrown() {
+        if (bytes.hasGrown()) {
+            flush();
+            bytes.shrink();
+        }
+    }
+
     private void value(Vector column, int row, boolean binary, Zone zone) {
         bytes.int32(-1);
         if (!column.isNull(row)) {

@@ -28,16 +28,23 @@ public final class PgProtocol implements Protocol {
     private static final int MAX_GREETING_BYTES = 10_000;
 
     private final Sessions sessions;
-    private final Budget budget;
+    private final Budget shortMessages;
+    private final Budget longMessages;
     private final Optional<Security> security;
     private final Map<CancelKey, PgConnection> conversations = new ConcurrentHashMap<>();
     private final AtomicInteger lastProcess = new AtomicInteger();
     private final SecureRandom secrets = new SecureRandom();
 
-    public PgProtocol(Sessions sessions, Budget budget, MeterRegistry meters, Optional<Security> security) {
+    public PgProtocol(
+            Sessions sessions,
+            Budget shortMessages,
+            Budget longMessages,
+            MeterRegistry meters,
+            Optional<Security> security) {
         this.security = security;
         this.sessions = sessions;
-        this.budget = budget;
+        this.shortMessages = shortMessages;
+        this.longMessages = longMessages;
         meters.gaugeMapSize("cutline.sql.connections", List.of(), conversations);
     }
 
@@ -56,26 +63,31 @@ public final class PgProtocol implements Protocol {
     @Override
     public void serve(Client client) {
         Output out = new Output(client);
-        try (Input in = new Input(client, budget.newShare())) {
-            Message greeting = in.message(MAX_GREETING_BYTES);
-            int code = greeting.int32();
-            while (code == SSL_REQUEST || code == GSS_REQUEST) {
-                out.refuseEncryption();
-                greeting = in.message(MAX_GREETING_BYTES);
-                code = greeting.int32();
-            }
-            if (code == CANCEL_REQUEST) {
-                CancelKey key = new CancelKey(greeting.int32(), greeting.int32());
-                Optional.ofNullable(conversations.get(key)).ifPresent(PgConnection::cancel);
-            } else {
-                Map<String, String> settings = settings(code, greeting, out);
-                Caller caller = logIn(client, in, out, settings.getOrDefault("user", ""));
-                client.loggedIn();
-                converse(client, in, out, settings, caller);
-            }
+        try (Input in = new Input(client, shortMessages.newShare(), longMessages.newShare(), out::flushIfGrown)) {
+            greet(client, in, out).ifPresent(session -> converse(client, in, out, session));
         } catch (CutlineException e) {
             out.error("FATAL", e, "");
         }
+    }
+
+    /** Empty if the client came only to cancel. The greeting is not kept, since it is charged no longer. */
+    private Optional<Session> greet(Client client, Input in, Output out) {
+        Message greeting = in.message(MAX_GREETING_BYTES);
+        int code = greeting.int32();
+        while (code == SSL_REQUEST || code == GSS_REQUEST) {
+            out.refuseEncryption();
+            greeting = in.message(MAX_GREETING_BYTES);
+            code = greeting.int32();
+        }
+        if (code == CANCEL_REQUEST) {
+            CancelKey key = new CancelKey(greeting.int32(), greeting.int32());
+            Optional.ofNullable(conversations.get(key)).ifPresent(PgConnection::cancel);
+            return Optional.empty();
+        }
+        Map<String, String> settings = settings(code, greeting, out);
+        Caller caller = logIn(client, in, out, settings.getOrDefault("user", ""));
+        client.loggedIn();
+        return Optional.of(sessions.open(settings, caller));
     }
 
     private static Map<String, String> settings(int version, Message greeting, Output out) {
@@ -107,9 +119,9 @@ public final class PgProtocol implements Protocol {
         return new Scram(security.get(), in, out).logIn(user);
     }
 
-    private void converse(Client client, Input in, Output out, Map<String, String> settings, Caller caller) {
+    private void converse(Client client, Input in, Output out, Session session) {
         CancelKey key = new CancelKey(lastProcess.incrementAndGet(), secrets.nextInt());
-        try (Session session = sessions.open(settings, caller)) {
+        try (session) {
             PgConnection connection = new PgConnection(session, in, out);
             conversations.put(key, connection);
             client.whenGone(connection::cancel);

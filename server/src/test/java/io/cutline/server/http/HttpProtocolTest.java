@@ -172,6 +172,15 @@ class HttpProtocolTest {
     }
 
     @Test
+    void aLargeHeadAndTheBufferForGzipAreChargedWhileTheBodyIsAwaited() throws IOException {
+        send("POST /echo HTTP/1.1\r\nContent-Length: 9\r\nContent-Encoding: gzip\r\n" + "a:b\r\n".repeat(190) + "\r\n");
+        await().until(() -> budget.usedBytes() > 24_000);
+        long ofHead = budget.usedBytes();
+        send("\u001f");
+        await().until(() -> budget.usedBytes() > ofHead + 8_000);
+    }
+
+    @Test
     void bytesInFlightAreBounded() throws IOException {
         post("/wait", "x".repeat(700_000));
         await().until(() -> budget.usedBytes() == 700_000);

@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cutline.cluster.net.Strangers;
+import io.cutline.server.http.Authenticator;
+import io.cutline.server.http.HttpProtocol;
+import io.cutline.server.http.Router;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
@@ -72,13 +76,29 @@ class DoorTest {
     /** Each of these requests is 1 KB of text and 25 KB of heap, and strangers may hold 1 MB of it here. */
     @Test
     void requestsThatWaitAreWeighedWithTheirHeadersAndBoundedInTotal() throws IOException {
-        int port = listen(true, _ -> over.join(), HttpServerCodec::new);
+        int port = listen(true, _ -> over.join(), () -> List.of(new HttpServerCodec()));
         byte[] request = ("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(190) + "\r\n").getBytes(StandardCharsets.US_ASCII);
         for (int i = 0; i < 100; i++) {
             connect(port).getOutputStream().write(request);
         }
         await().atMost(PATIENCE).until(() -> served.size() == 100 && present() <= 42);
         assertThat(present()).isGreaterThan(30);
+    }
+
+    @Test
+    void headsThatNeverEndAreBoundedInTotalAndTheLargestGoFirst() throws IOException {
+        var http = new HttpProtocol(
+                new Router(), new Budget(1 << 20), new SimpleMeterRegistry(), new Authenticator.Open());
+        int port = listen(true, _ -> over.join(), http::codecs);
+        connect(port).getOutputStream().write("GET / HTTP/1.1\r\na:b\r\nc:d\r\n".getBytes(StandardCharsets.US_ASCII));
+        await().atMost(PATIENCE).until(() -> served.size() == 1);
+        byte[] start = ("GET / HTTP/1.1\r\n" + "a:b\r\n".repeat(190)).getBytes(StandardCharsets.US_ASCII);
+        for (int i = 0; i < 100; i++) {
+            connect(port).getOutputStream().write(start);
+        }
+        await().atMost(PATIENCE).until(() -> served.size() == 101 && present() <= 44);
+        assertThat(present()).isGreaterThan(30);
+        assertThat(isPresent(served.element())).isTrue();
     }
 
     private void echoAfterLogin(Client client) {
@@ -93,7 +113,7 @@ class DoorTest {
         Protocol protocol = new Protocol() {
             @Override
             public List<ChannelHandler> codecs() {
-                return Stream.of(codecs).map(ChannelHandlerMaker::make).toList();
+                return Stream.of(codecs).flatMap(maker -> maker.make().stream()).toList();
             }
 
             @Override
@@ -112,7 +132,7 @@ class DoorTest {
     }
 
     private interface ChannelHandlerMaker {
-        ChannelHandler make();
+        List<ChannelHandler> make();
     }
 
     private long present() {

@@ -11,6 +11,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -26,13 +28,14 @@ import org.junit.jupiter.api.Timeout;
 class PgProtocolTest {
     private final FakeSessions sessions = new FakeSessions();
     private final Budget budget = new Budget(1 << 20);
+    private final Budget ofShort = new Budget(100_000);
     private final Ports ports = new Ports();
     private int port;
     private WireClient client;
 
     @BeforeEach
     void listen() throws IOException {
-        var protocol = new PgProtocol(sessions, budget, new SimpleMeterRegistry(), Optional.empty());
+        var protocol = new PgProtocol(sessions, ofShort, budget, new SimpleMeterRegistry(), Optional.empty());
         port = ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,
@@ -43,7 +46,7 @@ class PgProtocolTest {
     @AfterEach
     void nothingIsLeft() throws IOException {
         client.close();
-        await().until(() -> sessions.openSessions.get() == 0 && budget.usedBytes() == 0);
+        await().until(() -> sessions.openSessions.get() == 0 && ofShort.usedBytes() + budget.usedBytes() == 0);
         assertThat(sessions.heldStatements).hasValue(0);
         ports.close();
     }
@@ -161,6 +164,41 @@ class PgProtocolTest {
                         .send('E', "", 0)
                         .sync())
                 .isEqualTo("2 D(-7) C(SELECT 1) Z(I)");
+    }
+
+    @Test
+    void aShortMessageThatIsHalfSentIsChargedAndGivesWayToAnother() throws IOException {
+        client.raw(ByteBuffer.allocate(50_000).put((byte) 'Q').putInt(60_000).array());
+        await().until(() -> ofShort.usedBytes() > 50_000);
+        await().atMost(Duration.ofSeconds(60))
+                .ignoreException(SocketException.class)
+                .until(() -> {
+                    try (WireClient other = WireClient.connect(port)) {
+                        return other.query("rows 0" + " ".repeat(60_000)).equals("T C(SELECT 0) Z(I)");
+                    }
+                });
+        assertThat(client.readUntilReady()).isEqualTo("E(FATAL,53000) EOF");
+    }
+
+    @Test
+    void theShortestMessagesNeedNoRoomAndShortOnesNoneOfThatForLongOnes() throws IOException {
+        try (Budget.Share allLong = budget.newShare();
+                Budget.Share allShort = ofShort.newShare()) {
+            allLong.growAtMost(1 << 30);
+            allShort.growAtMost(1 << 30);
+            assertThat(client.query("rows 0")).isEqualTo("T C(SELECT 0) Z(I)");
+            allShort.close();
+            assertThat(client.query("rows 0" + " ".repeat(60_000))).isEqualTo("T C(SELECT 0) Z(I)");
+        }
+    }
+
+    @Test
+    void manyRowsAreNotKeptUntilAClientSyncs() throws IOException {
+        client.parseAndBind("", "rows 1000").send('E', "", 0);
+        for (int message = 0; message < 1002; message++) {
+            client.readMessage();
+        }
+        assertThat(client.readMessage()).isEqualTo("C(SELECT 1000)");
     }
 
     @Test

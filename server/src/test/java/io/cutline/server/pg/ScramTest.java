@@ -79,7 +79,11 @@ class ScramTest implements Catalog {
 
     private int listen(Security secured) throws IOException {
         var protocol = new PgProtocol(
-                new FakeSessions(), new Budget(1 << 20), new SimpleMeterRegistry(), Optional.of(secured));
+                new FakeSessions(),
+                new Budget(1 << 20),
+                new Budget(1 << 20),
+                new SimpleMeterRegistry(),
+                Optional.of(secured));
         return ports.listen(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 protocol,
