@@ -47,10 +47,22 @@ Ordinary flushes of different indices still wait for one another, and wide write
 
 ## What is left
 
-The two budgets are bounded, but lie in the heap's slack. Each group still has its own threads, a direct buffer of 256 KB, and Ratis's index of its log, so an index
-of thousands of groups can still starve a node. A projection still holds the documents that it has yet to follow, and follows late while merges have the threads.
+The two budgets are bounded, but lie in the heap's slack. What a projection has yet to follow is [now bounded too](bug-32-memory-charged-to-nothing.md).
 
 **Attacked.** Someone who had not written the fix found by reading that an early close was unsafe. As Ratis closes a file it counts every entry in it as synced, but it ignores a sync that fails, and our sync of
 the file's name is passed over. No write was seen lost. A file is now closed early only when all of it is synced, and `LogCacheTest.aFileIsNotClosedEarlyWhileItHasEntriesToSync` fails without that. Ratis's own close of a full file ignores
 a failed sync too, but that can lose nothing. Its writer syncs whenever its next task is not an entry, and does nothing more once that fails, so a close finds nothing left to sync (`DamageTest.aFullFileIsClosed…`). The run with kills that [bug 22](bug-22-wide-documents-end-every-start.md) tells of ended with 1,329 of 1,396 log files under 3 MB, and lost nothing. A node that had missed 5,000 small writes
-caught up under load. Power cuts were not tried. `many_groups_take_thousands_of_threads.py` shows the threads, nine for each group, and is expected to fail.
+caught up under load. Power cuts were not tried. `many_groups_take_thousands_of_threads.py` shows the threads, nine for each group.
+
+## Groups
+
+On three nodes, 200 idle groups cost a node 1,900 threads, 4,000 memory maps, 400 files, 31 MB of heap and half a core. That is one run, on a busy machine. Each also has a direct buffer of 256 KB. Ratis starts most of those
+threads itself, so they cannot be shared without changing it, and that was not tried.
+
+Each node now works out how many groups it can run in half of its cores, direct memory, threads, memory maps and files (`GroupRoom`), and says so when it joins. An index that would give a node more is refused with 400, and so
+are more replicas than the nodes have room for. The message names both numbers. A node of 15 cores and 1.5 GB whose system allows enough still takes 3,000, and any node still takes 3,000 shards in fewer groups.
+`RoomForGroupsTest` has two cases that failed without the refusals. The script took 3,000 for granted. It now asks the node for one group more than its own limit on threads allows, and goes by the refusal. It says `ok`.
+
+**The cost.** A node takes 200 groups for each core, and 1,638 with Linux's usual `vm.max_map_count`. Indices that exist are not affected. A node's description has one more field, which earlier builds skip.
+
+**Left.** The threads are as many as before. The check comes before the metadata's log, so indices that are created at the same moment can pass it together. Replicas that move after a node's loss or drain are not checked.

@@ -87,9 +87,13 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     public CompletableFuture<Void> createIndex(String name, IndexSettings settings, Mapping mapping) {
         return run(() -> {
             IndexRules.checkName(name);
-            List<GroupInfo> groups = InitialPlacement.groups(awaitFounders(), settings, new SecureRandom());
-            change(new Command.CreateIndex(
-                    new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups)));
+            ClusterState state = awaitFounders();
+            List<GroupInfo> groups = InitialPlacement.groups(state, settings, new SecureRandom());
+            IndexInfo index = new IndexInfo(name, UUID.randomUUID(), 0, false, settings, mapping, groups);
+            if (state.index(name).isEmpty()) {
+                IndexRules.checkRoomForGroups(state, index);
+            }
+            change(new Command.CreateIndex(index));
             awaitOpen(name);
         });
     }
@@ -173,7 +177,10 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
 
     @Override
     public CompletableFuture<Void> setReplicas(String index, int replicas, boolean forced) {
-        return run(() -> change(new Command.SetReplicas(index, replicas, forced)));
+        return run(() -> {
+            IndexRules.checkRoomForGroups(metadata.syncPatiently().get(), index, replicas);
+            change(new Command.SetReplicas(index, replicas, forced));
+        });
     }
 
     @Override

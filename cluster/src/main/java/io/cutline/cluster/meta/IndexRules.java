@@ -2,12 +2,18 @@ package io.cutline.cluster.meta;
 
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.IndexInfo;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.cluster.state.NodeTraits;
+import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.data.Mapping;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What an index may be called, and how large it may be. */
 public final class IndexRules {
@@ -67,6 +73,54 @@ public final class IndexRules {
             throw ErrorCode.BAD_REQUEST.error(
                     "each node would hold ", shards / nodes, " shards, and the most is ", MAX_SHARDS_PER_NODE);
         }
+    }
+
+    /**
+     * For an index that {@code state} has yet to hold. This is checked before the command is logged, since replicas of different
+     * builds must agree on every command that is.
+     */
+    public static void checkRoomForGroups(ClusterState state, IndexInfo index) {
+        Map<String, Long> held = Stream.concat(state.dataGroups(), index.groups().stream())
+                .flatMap(group -> group.planned().stream())
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()));
+        index.groups().stream().flatMap(group -> group.planned().stream()).forEach(node -> {
+            NodeTraits traits = state.nodes().get(node).traits();
+            if (!traits.canRun(held.get(node))) {
+                throw tooManyGroups("node [" + node + "]", held.get(node), traits.mostGroups());
+            }
+        });
+    }
+
+    /** The same, for an index that is to have so many replicas. They will be spread evenly. */
+    public static void checkRoomForGroups(ClusterState state, String index, int replicas) {
+        List<NodeTraits> nodes = state.nodes().values().stream()
+                .map(NodeInfo::traits)
+                .filter(NodeTraits::holdsData)
+                .toList();
+        long groups = state.indices().values().stream()
+                .mapToLong(each -> each.groups().size()
+                        * Math.min(
+                                nodes.size(),
+                                1L
+                                        + (each.name().equals(index)
+                                                ? replicas
+                                                : each.settings().replicas())))
+                .sum();
+        long room = nodes.stream().mapToLong(NodeTraits::mostGroups).sum();
+        boolean grows = replicas > state.requireIndex(index).settings().replicas();
+        if (grows && groups > room && nodes.stream().noneMatch(node -> node.canRun(groups))) {
+            throw tooManyGroups("the nodes together", groups, room);
+        }
+    }
+
+    private static CutlineException tooManyGroups(String who, long groups, long most) {
+        return ErrorCode.BAD_REQUEST.error(
+                who,
+                " would hold ",
+                groups,
+                " groups, and can run ",
+                most,
+                ": choose a smaller number_of_groups, add nodes, or give them more cores, heap, threads, memory maps and open files");
     }
 
     /** {@code state} already holds {@code index}. */

@@ -366,7 +366,10 @@ public final class MetadataClient implements Catalog {
             NodeInfo listed = next.nodes().get(self.name());
             if (!joined.isDone()
                     && listed != null
-                    && listed.withDraining(false).withSupplanting(false).equals(self)) {
+                    && listed.withDraining(false)
+                            .withSupplanting(false)
+                            .withoutMostGroups()
+                            .equals(self.withoutMostGroups())) {
                 joinedNanos = scheduler.nanoTime();
                 joined.complete(null);
             }

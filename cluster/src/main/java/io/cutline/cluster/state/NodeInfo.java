@@ -41,6 +41,12 @@ public record NodeInfo(
         return new NodeInfo(name, transport, http, sql, zone, false, draining, traits, supplanting);
     }
 
+    /** As a leader of an earlier build lists it. */
+    public NodeInfo withoutMostGroups() {
+        NodeTraits known = new NodeTraits(traits.cores(), traits.holdsData(), traits.coordinates());
+        return new NodeInfo(name, transport, http, sql, zone, up, draining, known, supplanting);
+    }
+
     public NodeInfo withDraining(boolean now) {
         return new NodeInfo(name, transport, http, sql, zone, up, now, traits, supplanting);
     }

@@ -1,6 +1,7 @@
 package io.cutline.server.cli;
 
 import io.cutline.cluster.NodeConfig;
+import io.cutline.cluster.raft.GroupRoom;
 import io.cutline.cluster.state.NodeTraits;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.settings.NodeSetting;
@@ -112,7 +113,11 @@ final class NodeCommand implements Callable<Integer> {
                 host + ":" + httpPort,
                 host + ":" + sqlPort,
                 zone,
-                new NodeTraits(Runtime.getRuntime().availableProcessors(), !noData, !noQueries),
+                new NodeTraits(
+                        Runtime.getRuntime().availableProcessors(),
+                        !noData,
+                        !noQueries,
+                        GroupRoom.ofThisProcess().mostGroups()),
                 seeds,
                 seedsKeptUp,
                 rebuildAfter,
