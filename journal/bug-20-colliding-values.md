@@ -21,13 +21,22 @@ The script says `ok`.
 **The cost.** A text key is hashed each time that it is looked up, where a string used to remember its hash code. That was not measured. No
 format or protocol changed.
 
-**What is left.** Lucene's own table of ids and keywords, during a flush, uses that same MurmurHash. On its own, outside a node, 32,768 colliding byte strings took it 5 s, against
-15 ms for others. One memtable bounds the time, but other flushes may wait
-for it. A fix could end a segment early once many of its values share a hash.
-
 **Attacked.** Someone who had not written the fix read every use of `SeededHash`, and found none that is stored or sent: the partitions that it chooses are one node's own files. Joins, groups and
-views on two nodes, each with its own secret, gave right answers. But Lucene's table can be reached after all: `colliding_keywords_slow_a_flush.py` makes 65,536 colliding keywords of valid UTF-8,
-which cost a node 24 CPU-s where others cost 8. It is expected to fail.
+views on two nodes, each with its own secret, gave right answers. But Lucene's own table could be reached: `colliding_keywords_slow_a_flush.py` makes 65,536 colliding keywords of valid UTF-8,
+which cost a node 24 CPU-s where others cost 8.
 
 The case of `StoppingTest` for a list of one hash was dropped, and someone else checked that by reading. Its strings no longer collide, nor can a client choose any that do; equal values and NULLs share one slot.
 `CollisionsTest.inAnInList` guards what it did, that such a list holds no core. The checkpoint between two probes in `InList` stays, and has no test now.
+
+## Lucene's tables
+
+During a flush Lucene puts ids, keywords and words in tables with that same MurmurHash, and has no way to be given another. No seed helps against values that collide under all of them.
+
+**The fix.** `Crowding` looks at a secret one in 64 of a flush's values. Once about a thousand of one field share a hash, the segment ends there. A segment cannot end inside a document, and there are words that
+collide too. So the rest of such a text is left out of the index, the text is listed under a term that is no word, and a search reads it word by word (`WordsField`). Lucene's seed was the time at which the process started, from which
+a client could have worked out values that are only neighbours in a table. It is now drawn at random.
+
+**The tests.** In `LuceneCollisionsTest`, those for ids, keywords and words, for one text full of them, and for the seed failed without the fix. The script says `ok`: 12 CPU-s for either kind of keyword, once, on a busy machine.
+
+**The cost.** A flush hashes each id, keyword and word once more. That was not measured. Colliding values make small segments, which merges then join. Lucene also starts its segments' ids from that seed's last 32 bits.
+An earlier build that is given a segment with such a text would not find the words that were left out. Folders of earlier builds are read as before.

@@ -1,16 +1,44 @@
-# Bug 32: some memory is still charged to nothing
+# Bug 32: some memory was charged to nothing
 
-**One case is fixed, and the rest is open.** [The pool](memory-pool.md#what-is-still-open) leaves some uses of the heap to its slack, and a node ends if they outgrow that.
+[The pool](memory-pool.md#what-is-still-open) leaves some uses of the heap to its slack, and a node ends if they outgrow that. Before these fixes the fuzzer ended a node of 1 GB about once in 400 rounds, and one froze
+for five minutes. Neither came back when its seed was run again.
 
-**How it showed.** `key_of_a_view_ends_node.py`. A query uses a parameter of 1 MB a thousand times. With the cache off it is answered, eight times over. With the cache on, it ends
-a node of 512 MB with `OutOfMemoryError`.
+## The key of a view
 
-**The cause** of that, from reading the code: `BoundQuery.key` writes out each use of a constant, and nothing is charged for it. No heap dump was taken.
+`key_of_a_view_ends_node.py`. A query uses a parameter of 1 MB a thousand times. With the cache off it is answered, eight times over. With the cache on, it ended
+a node of 512 MB with `OutOfMemoryError`. The cause, from reading the code: `BoundQuery.key` writes out each use of a constant, and nothing is charged for it. No heap dump was taken.
 
-**Fix.** A query whose constants, counted at each use, pass 8 MB gets no view, and runs in full each time, which is all that it costs.
+A query whose constants, counted at each use, pass 8 MB gets no view, and runs in full each time, which is all that it costs.
 `BoundQueryTest` failed without that, and the script now says `ok`. With the constants in `WHERE` on three nodes, the query gets 53200 and no node ends.
 
-**Not staged.** Flushed memtables that readers hold, Lucene's buffers, the pages of an idle divided join, checksums, and the documents that a projection has yet to follow. Before these fixes the fuzzer
-ended a node of 1 GB about once in 400 rounds, and one froze for five minutes. Neither came back when its seed was run again.
+## Memtables that scans hold
 
-Parsing is now charged ([bug 29](bug-29-copies-of-a-statement.md)), and so are [a join's many keys](bug-new-wide-self-join.md).
+`slow_scans_hold_memtables.py` starts a slow scan after every 16 MB of writes. Each kept the memtables that it began with, and the sixteenth ended a node of 256 MB and 12 cores. A node of 512 MB with one shard lived,
+as admission let no more than 19 scans in.
+
+A flushed memtable now falls due once 12% of the pool has been flushed after it. A scan that still holds one starts its page over, at the same cut. A reader takes only the memtables that have rows for it, so the new one reads segments.
+Both cases of `OverdueReadersTest` failed without that, and the script says `ok`. The cost is that page's work, done twice. A scan notices only when it has a core.
+
+## What a projection has yet to follow
+
+A projection holds every later write, whole, until it has followed it. It follows on the threads of merges, and not at all while it is being built. **This could not be made to end a real node**: two tries wrote only 180 and 20 MB
+beside the merges, on a busy machine. But nothing bounded it.
+
+`ChangeBacklog` now breaks the chain of writes where it is further behind the node's newest than memtables may be large. The projection then stops, as when it has no room, and scans read the shards.
+`WideDocumentsTest.aProjectionThatFallsTooFarBehindLetsGoOfTheDocumentsAndServesNoMore` failed without that. The cost: a node that is sent more than 24% of its pool during each build gets no projection.
+
+## Checksums
+
+The checksums of open files took 0.8% of their size on the heap, so some tens of gigabytes would have filled a heap of 1 GB, and again at each start. **That was worked out and not staged**, for lack of disk.
+Those of a file over 1 MB are now in native memory, where nothing limits them but the data. `BlockChecksumsTest` failed with them on the heap. The cost to a read was not measured.
+
+## Looked at, and left
+
+Parsing a document and Lucene's buffers [take turns](bug-22-wide-documents-end-every-start.md), by estimates. Parsing a statement is charged ([bug 29](bug-29-copies-of-a-statement.md)), and so are [a join's many keys](bug-new-wide-self-join.md).
+By reading, the pages of an idle divided join are charged to its query, though they are not dropped. That was not staged.
+
+None of these fixes changed a format or a protocol. The two new bounds lie in the slack, as Raft's caches do, and all such bounds together are more than a small heap's slack.
+
+## The fuzzer
+
+`HungryTest` now also sends connections that stop halfway, colliding keywords and words, and slow scans and look-ups on the index that is being written. The requests that a seed sent before are the same.

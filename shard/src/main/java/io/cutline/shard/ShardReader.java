@@ -9,6 +9,9 @@ public interface ShardReader extends AutoCloseable {
 
     long seqNo();
 
+    /** Whether it keeps memory that the node wants back, and that a new reader at the same number would not need. It still works. */
+    boolean isOverdue();
+
     @Override
     void close();
 }

@@ -60,6 +60,10 @@ final class Readers implements AutoCloseable {
                         .equals(Optional.of(witness.shard())));
     }
 
+    boolean areOverdue() {
+        return opened.stream().anyMatch(position -> position.reader().isOverdue());
+    }
+
     /** Adds a user, who must close them too. False if the last one has already. */
     boolean tryShare() {
         return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;

@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 final class ScanTask {
     private static final long ALONE_NANOS = Duration.ofMillis(5).toNanos();
     private static final long PAGE_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long LOOK_AT_READERS_NANOS = Duration.ofMillis(100).toNanos();
     private static final int SMALL_SLICES_PER_CORE = 8;
 
     private final ScanRequest request;
@@ -47,6 +48,9 @@ final class ScanTask {
     /** Null unless the slices are key batches of the same shards. */
     private KeyBatchOrder batchOrder;
 
+    private Readers readers;
+    private volatile long lookedAtReadersNanos;
+    private volatile boolean overdue;
     private long workingSinceNanos;
     private long rowBytes;
     private long docsVisited;
@@ -65,13 +69,17 @@ final class ScanTask {
     }
 
     /**
+     * Empty if it gave up because its readers were overdue.
+     *
      * @param stopwatch started by this thread when it began on the request
      * @param staysHere whether the page is for this node, and need not be encoded
      */
-    ScanReply.Page run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
+    Optional<ScanReply.Page> run(Readers readers, Stopwatch stopwatch, boolean staysHere) {
+        this.readers = readers;
         try (memory) {
             waiting.addAll(slices(readers.opened()));
             workingSinceNanos = System.nanoTime();
+            lookedAtReadersNanos = workingSinceNanos;
             if (heavy) {
                 task.lowerTo(Priority.HEAVY);
                 callHelpers();
@@ -79,6 +87,9 @@ final class ScanTask {
             work(false);
             // The readers must outlive every thread, so this waits after a failure too.
             helpers.forEach(CpuScheduler::await);
+            if (overdue) {
+                return Optional.empty();
+            }
             if (failure != null) {
                 throw CutlineException.of(failure);
             }
@@ -93,8 +104,8 @@ final class ScanTask {
             Packed packed = staysHere && (request.ordered() || rowBytes <= pageBytes)
                     ? Packed.staying(page, rowBytes)
                     : Packed.of(Codec.of(ScanReply.Rows.class), page, memory);
-            return new ScanReply.Page(
-                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay()));
+            return Optional.of(new ScanReply.Page(
+                    packed, remaining, readers.refusals(), overflowed, stopwatch.work(docsVisited, cpu.delay())));
         }
     }
 
@@ -145,7 +156,19 @@ final class ScanTask {
     }
 
     private void checkpoint() {
-        checkpoint(() -> failure != null || abandoned.getAsBoolean());
+        checkpoint(() -> failure != null || abandoned.getAsBoolean() || areReadersOverdue());
+    }
+
+    /** There may be hundreds, so it looks only now and then. */
+    private boolean areReadersOverdue() {
+        long now = System.nanoTime();
+        if (now - lookedAtReadersNanos > LOOK_AT_READERS_NANOS) {
+            lookedAtReadersNanos = now;
+            if (readers.areOverdue()) {
+                overdue = true;
+            }
+        }
+        return overdue;
     }
 
     static void checkpoint(BooleanSupplier abandoned) {

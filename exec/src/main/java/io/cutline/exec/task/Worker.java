@@ -15,6 +15,7 @@ import io.cutline.shard.ScanSpec;
 import io.cutline.shard.ShardStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,13 +135,22 @@ public final class Worker implements AutoCloseable {
             BooleanSupplier abandoned) {
         boolean moreToCome = false;
         try {
-            ScanTask.checkpoint(abandoned);
-            OpenFragment fragment = entry.held().open();
-            try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
-                ScanReply.Page page = new ScanTask(request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
-                        .run(readers, stopwatch, staysHere);
-                moreToCome = (!page.remaining().isEmpty() || entry.held().isLarge()) && !abandoned.getAsBoolean();
-                return page;
+            while (true) {
+                ScanTask.checkpoint(abandoned);
+                OpenFragment fragment = entry.held().open();
+                try (Readers readers = sharedReaders.open(fragment.fragment().target(), request.cursors())) {
+                    Optional<ScanReply.Page> page = new ScanTask(
+                                    request, fragment, cpu, pageBytes / request.pageShare(), abandoned)
+                            .run(readers, stopwatch, staysHere);
+                    if (page.isPresent()) {
+                        moreToCome = (!page.get().remaining().isEmpty()
+                                        || entry.held().isLarge())
+                                && !abandoned.getAsBoolean();
+                        return page.get();
+                    }
+                }
+                // The page starts over at the same cut, on readers that find those rows in segments.
+                sharedReaders.dropAll();
             }
         } finally {
             entry.leave(moreToCome);

@@ -78,7 +78,8 @@ class ScanTaskTest {
             var fragment = new OpenFragment(Packed.of(Codec.of(Fragment.class), fragment()), memory, scanners);
             return CompletableFuture.supplyAsync(
                             () -> new ScanTask(request, fragment, cpu, PAGE_BYTES, () -> false)
-                                    .run(readers, Stopwatch.since(System.nanoTime()), true),
+                                    .run(readers, Stopwatch.since(System.nanoTime()), true)
+                                    .orElseThrow(),
                             cpu.executor(Priority.NORMAL))
                     .join();
         }

@@ -16,25 +16,35 @@ public final class Change {
 
     private static final int WIDE_BYTES = 16 << 10;
 
+    /** Stands for writes that were let go of before they were followed. */
+    private static final Change LOST = through(NO_ROW);
+
+    /** About what one takes besides its document. */
+    private static final int OWN_BYTES = 100;
+
     private final long seqNo;
     private final long superseded;
     private final Document added;
     private final Mapping mapping;
+    /** The size of the chain up to here. */
+    private final long bytesThrough;
+
     private volatile Change next;
 
     /** Null unless this stands in for a change whose document is too wide to keep. */
     private WeakReference<Change> standsFor;
 
-    private Change(long seqNo, long superseded, Document added, Mapping mapping) {
+    private Change(long seqNo, long superseded, Document added, Mapping mapping, long bytesThrough) {
         this.seqNo = seqNo;
         this.superseded = superseded;
         this.added = added;
         this.mapping = mapping;
+        this.bytesThrough = bytesThrough;
     }
 
     /** Stands for all that a shard held when it opened. */
     public static Change through(long seqNo) {
-        return new Change(seqNo, NO_ROW, null, Mapping.EMPTY);
+        return new Change(seqNo, NO_ROW, null, Mapping.EMPTY, 0);
     }
 
     /**
@@ -42,16 +52,14 @@ public final class Change {
      * A wide one is not reachable from the result, or every shard would keep its last for as long as it is idle.
      */
     public Change then(long supersededSeqNo, Document document, Mapping writtenUnder) {
-        Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder);
+        long bytes = bytesThrough + OWN_BYTES + (document == null ? 0 : document.sizeInBytes());
+        Change following = new Change(seqNo + 1, supersededSeqNo, document, writtenUnder, bytes);
         next = following;
-        Change original = standsFor == null ? null : standsFor.get();
-        if (original != null) {
-            original.next = following;
-        }
+        asFollowed().next = following;
         if (document == null || document.sizeInBytes() <= WIDE_BYTES) {
             return following;
         }
-        Change standIn = through(following.seqNo);
+        Change standIn = new Change(following.seqNo, NO_ROW, null, Mapping.EMPTY, bytes);
         standIn.standsFor = new WeakReference<>(following);
         return standIn;
     }
@@ -59,6 +67,27 @@ public final class Change {
     /** Null until there is one. */
     public Change next() {
         return next;
+    }
+
+    /** Whether the chain ends here though the shard's writes do not, because the follower was too far behind. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean isLost() {
+        return this == LOST;
+    }
+
+    /** Lets go of the writes after this one, of which there must be some. */
+    void breakOff() {
+        next = LOST;
+    }
+
+    /** This one, or what it stands in for while something has yet to pass that. */
+    Change asFollowed() {
+        Change original = standsFor == null ? null : standsFor.get();
+        return original == null ? this : original;
+    }
+
+    long bytesSince(Change earlier) {
+        return bytesThrough - earlier.bytesThrough;
     }
 
     public long seqNo() {

@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -42,6 +43,7 @@ public final class Memtable extends Part {
     private volatile long bytes;
 
     private volatile boolean wide;
+    private volatile BooleanSupplier overdue = () -> false;
 
     public Memtable(ColumnCache cache, int shard, MappingHistory history) {
         super(cache, shard, history);
@@ -96,6 +98,15 @@ public final class Memtable extends Part {
         return all;
     }
 
+    /** Once it has been flushed, says from when its readers should let go of it. */
+    public void fallDueWhen(BooleanSupplier condition) {
+        overdue = condition;
+    }
+
+    boolean isOverdue() {
+        return overdue.getAsBoolean();
+    }
+
     /** About the most that Lucene takes for it, if Lucene ends a segment once its buffer has this size. Only once appends have stopped. */
     public long bytesToFlush(long bufferBytes) {
         LongSummaryStatistics each = Arrays.stream(documents, 0, rows)
@@ -105,12 +116,14 @@ public final class Memtable extends Part {
     }
 
     /** The rows and then the tombstones, in the order that a segment keeps. Only once appends have stopped. */
-    public Iterator<List<IndexableField>> toLucene() {
+    public Iterator<List<IndexableField>> toLucene(Crowding crowding) {
         Stream<Newest.Tombstone> standing = IntStream.range(0, tombstones.size())
                 .filter(i -> newest.get(tombstones.get(i).idBytes()) == ~i)
                 .mapToObj(i -> unpack(tombstones.get(i)));
         SegmentLayout layout = new SegmentLayout(mapping);
-        return Stream.concat(Arrays.stream(documents, 0, rows).map(layout::fields), standing.map(layout::fields))
+        return Stream.concat(
+                        Arrays.stream(documents, 0, rows).map(row -> layout.fields(row, crowding)),
+                        standing.map(tombstone -> layout.fields(tombstone, crowding)))
                 .iterator();
     }
 

@@ -50,6 +50,11 @@ public final class PartsReader implements ShardReader {
     }
 
     @Override
+    public boolean isOverdue() {
+        return parts.stream().anyMatch(part -> part instanceof Memtable memtable && memtable.isOverdue());
+    }
+
+    @Override
     public void close() {
         if (closed.compareAndSet(false, true)) {
             release.run();

@@ -3,6 +3,7 @@ package io.cutline.shard.part;
 import io.cutline.core.data.Column;
 import io.cutline.core.data.Type;
 import io.cutline.core.expr.value.Values;
+import io.cutline.core.expr.value.Words;
 import io.cutline.shard.BloomFilter;
 import io.cutline.shard.Version;
 import io.cutline.shard.column.Codes;
@@ -218,6 +219,23 @@ public final class Segment extends Part {
                 if (wanted.contains(term.term().utf8ToString())) {
                     collect(term, from, to, into);
                 }
+            }
+        }
+        if (!column.equals(SegmentLayout.ID)) {
+            collectUnfinished(column, terms.iterator(), wanted, from, to, into);
+        }
+    }
+
+    private void collectUnfinished(String column, TermsEnum term, Set<String> wanted, int from, int to, RowSet into)
+            throws IOException {
+        if (!term.seekExact(new BytesRef(WordsField.UNFINISHED))) {
+            return;
+        }
+        Texts texts = texts(column);
+        PostingsEnum postings = term.postings(null, PostingsEnum.NONE);
+        for (int row = postings.advance(from); row < to; row = postings.nextDoc()) {
+            if (Words.anyMatch(texts.of(row).utf8ToString(), wanted::contains)) {
+                into.add(row);
             }
         }
     }

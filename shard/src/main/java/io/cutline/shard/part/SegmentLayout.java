@@ -12,7 +12,6 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.SortedDocValuesField;
 import org.apache.lucene.document.StringField;
-import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexableField;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
@@ -35,13 +34,8 @@ public final class SegmentLayout {
             new SortField(DELETED_AT, SortField.Type.LONG, false, Long.MIN_VALUE),
             new SortField(SEQ_NO, SortField.Type.LONG));
 
-    private static final org.apache.lucene.document.FieldType WORDS = new org.apache.lucene.document.FieldType();
-
-    static {
-        WORDS.setIndexOptions(IndexOptions.DOCS);
-        WORDS.setOmitNorms(true);
-        WORDS.freeze();
-    }
+    /** In place of a position in the mapping. */
+    private static final int ID_POSITION = -1;
 
     /** If no word of a text comes twice. */
     private static final int BUFFERED_PER_BYTE_OF_TEXT = 12;
@@ -71,8 +65,8 @@ public final class SegmentLayout {
         return bytes;
     }
 
-    List<IndexableField> fields(Document document) {
-        List<IndexableField> fields = identity(document.idBytes(), document.version());
+    List<IndexableField> fields(Document document, Crowding crowding) {
+        List<IndexableField> fields = identity(document.idBytes(), document.version(), crowding);
         fields.add(new BinaryDocValuesField(ID, document.idBytes()));
         fields.add(new BinaryDocValuesField(SOURCE, document.source()));
         for (int position = 0; position < names.size(); position++) {
@@ -82,25 +76,30 @@ public final class SegmentLayout {
                 case null -> {}
                 case String text
                 when type == FieldType.TEXT -> {
-                    fields.add(new Field(name, text, WORDS));
+                    fields.add(new WordsField(name, text, position, crowding));
                     fields.add(new BinaryDocValuesField(name, document.utf8(position)));
                 }
-                case String keyword -> fields.add(new SortedDocValuesField(name, new BytesRef(keyword)));
+                case String _ -> {
+                    BytesRef keyword = document.utf8(position);
+                    crowding.add(position, keyword);
+                    fields.add(new SortedDocValuesField(name, keyword));
+                }
                 case Object value -> fields.add(new NumericDocValuesField(name, Coding.of(value)));
             }
         }
         return fields;
     }
 
-    List<IndexableField> fields(Newest.Tombstone tombstone) {
-        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version());
+    List<IndexableField> fields(Newest.Tombstone tombstone, Crowding crowding) {
+        List<IndexableField> fields = identity(new BytesRef(tombstone.id()), tombstone.version(), crowding);
         // Lucene wants a field to have the same structures in every document that has it.
         fields.add(new BinaryDocValuesField(ID, new BytesRef()));
         fields.add(new NumericDocValuesField(DELETED_AT, tombstone.deletedAtMillis()));
         return fields;
     }
 
-    private List<IndexableField> identity(BytesRef id, Version version) {
+    private List<IndexableField> identity(BytesRef id, Version version, Crowding crowding) {
+        crowding.add(ID_POSITION, id);
         List<IndexableField> fields = new ArrayList<>(8 + names.size());
         fields.add(new StringField(ID, id, Field.Store.NO));
         fields.add(new NumericDocValuesField(SEQ_NO, version.seqNo()));

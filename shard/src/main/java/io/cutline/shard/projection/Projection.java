@@ -199,7 +199,7 @@ final class Projection {
         long writes = writesBefore;
         for (int member = 0; member < applied.length; member++) {
             for (Change change = applied[member].next(); change != null; change = change.next()) {
-                if (!apply(member, change)) {
+                if (change.isLost() || !apply(member, change)) {
                     return false;
                 }
                 applied[member] = change;

@@ -11,6 +11,7 @@ import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.IOUtils;
 
 /**
  * A file, or a slice of one, that gives out no byte which has changed since it was opened.
@@ -21,7 +22,7 @@ import org.apache.lucene.util.BitUtil;
 final class CheckedInput extends IndexInput implements RandomAccessInput {
     private static final int BLOCK_BYTES = 512;
 
-    private record File(IndexInput input, int[] checksums, Consumer<CorruptIndexException> onDamage) {}
+    private record File(IndexInput input, BlockChecksums checksums, Consumer<CorruptIndexException> onDamage) {}
 
     private final File file;
     private final long start;
@@ -45,19 +46,21 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     }
 
     /** The checksum of each block of a file, which must end in Lucene's checksum. */
-    static int[] checksumsOf(IndexInput input) throws IOException {
-        int[] checksums = new int[Math.toIntExact(Math.ceilDiv(input.length(), BLOCK_BYTES))];
+    static void takeChecksums(IndexInput input, BlockChecksums into) throws IOException {
         byte[] bytes = new byte[BLOCK_BYTES];
-        for (int number = 0; number < checksums.length; number++) {
-            checksums[number] = readBlock(input, number, bytes);
+        for (int number = 0; number < blocksIn(input.length()); number++) {
+            into.set(number, readBlock(input, number, bytes));
         }
         // Afterwards, so that it vouches for the bytes that the blocks' checksums came from.
         CodecUtil.checksumEntireFile(input);
-        return checksums;
     }
 
-    /** Takes the input over. */
-    static CheckedInput open(IndexInput input, int[] checksums, Consumer<CorruptIndexException> onDamage) {
+    static int blocksIn(long bytes) {
+        return Math.toIntExact(Math.ceilDiv(bytes, BLOCK_BYTES));
+    }
+
+    /** Takes the input and the checksums over. */
+    static CheckedInput open(IndexInput input, BlockChecksums checksums, Consumer<CorruptIndexException> onDamage) {
         CheckedInput whole = new CheckedInput(new File(input, checksums, onDamage), 0, input.length());
         whole.owner = true;
         return whole;
@@ -90,7 +93,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
         }
         int number = (int) ((start + at) / BLOCK_BYTES);
         heldTo = heldFrom;
-        if (readBlock(source, number, block) != file.checksums()[number]) {
+        if (readBlock(source, number, block) != file.checksums().get(number)) {
             var damage = new CorruptIndexException("block " + number + " has changed on disk", file.input());
             file.onDamage().accept(damage);
             throw damage;
@@ -193,7 +196,7 @@ final class CheckedInput extends IndexInput implements RandomAccessInput {
     @Override
     public void close() throws IOException {
         if (owner) {
-            file.input().close();
+            IOUtils.close(file.input(), file.checksums());
         }
     }
 

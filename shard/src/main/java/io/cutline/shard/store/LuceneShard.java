@@ -9,6 +9,7 @@ import io.cutline.shard.Write;
 import io.cutline.shard.WriteResult;
 import io.cutline.shard.column.WarmSet;
 import io.cutline.shard.part.Change;
+import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.part.LiveShard;
 import io.cutline.shard.part.PartsReader;
 import io.cutline.shard.part.Segment;
@@ -41,6 +42,7 @@ final class LuceneShard implements Shard, LiveShard {
     private final ShardState state;
     private final Retention retention;
     private final Upkeep upkeep;
+    private final ChangeBacklog.Chain chain;
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Semaphore mergeSlots = new Semaphore(MERGES_AT_ONCE);
     private final Object charging = new Object();
@@ -75,7 +77,8 @@ final class LuceneShard implements Shard, LiveShard {
         state = new ShardState(
                 settings.shard(), workshop.cache(), writer.history(), lucene, segments, commit.progress());
         retention = new Retention(commit.floorSeqNo(), now);
-        upkeep = new Upkeep(state, writer, retention, segments);
+        upkeep = new Upkeep(state, writer, retention, workshop.memtables(), segments);
+        chain = workshop.backlog().new Chain();
         // Shards that open together should not flush together ever after.
         flushDueNanos = now + workshop.limits().memtableAge().toNanos() / 64 * (1 + settings.shard() % 64);
     }
@@ -84,7 +87,9 @@ final class LuceneShard implements Shard, LiveShard {
     public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         List<WriteResult> results = new ArrayList<>(writes.size());
         try (Turns.Turn turn = workshop.rewrites().take(0)) {
+            Change before = state.lastChange();
             orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
+            chain.grew(before, state.lastChange());
             switch (workshop.memtables().pressureOn(chargeMemtables())) {
                 case NONE -> {}
                 case FLUSH_SOON -> queueFlush();
@@ -127,7 +132,7 @@ final class LuceneShard implements Shard, LiveShard {
             view.ifPresent(View::release);
             return new Opened.Expired(floor);
         }
-        View acquired = view.orElseThrow();
+        View acquired = view.orElseThrow().through(seqNo);
         return new Opened.Ready(new PartsReader(this, seqNo, acquired.parts(), () -> release(acquired)));
     }
 

@@ -11,6 +11,7 @@ import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.part.ChangeBacklog;
 import io.cutline.shard.projection.Projections;
 import io.cutline.shard.scan.ChangeScanner;
 import io.cutline.shard.scan.ColumnScanner;
@@ -68,6 +69,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits,
                 new ColumnCache(limits.pool()),
                 new MemtableMemory(limits),
+                new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),

@@ -2,7 +2,9 @@ package io.cutline.shard.store;
 
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryUse;
+import io.cutline.shard.part.Memtable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The memory of all a node's memtables, and how urgently each should be flushed. They are flushed sooner while the pool is short. */
 final class MemtableMemory {
@@ -15,6 +17,7 @@ final class MemtableMemory {
     private final Limits limits;
     private final ChildPool pool;
     private final AtomicInteger shards = new AtomicInteger();
+    private final AtomicLong flushedBytes = new AtomicLong();
 
     MemtableMemory(Limits limits) {
         this.limits = limits;
@@ -25,6 +28,16 @@ final class MemtableMemory {
     void resize(long oldBytes, long newBytes) {
         pool.record(newBytes - oldBytes);
         shards.addAndGet(Long.signum(newBytes) - Long.signum(oldBytes));
+    }
+
+    /**
+     * Notes that a memtable has been flushed. It is charged no longer, though scans may still hold it. They may do so until half the
+     * limit has been flushed after it, which bounds all such memtables together.
+     */
+    void retire(Memtable memtable) {
+        memtable.columns().release();
+        long dueAtBytes = flushedBytes.addAndGet(memtable.bytes()) + pool.limitBytes() / 2;
+        memtable.fallDueWhen(() -> flushedBytes.get() > dueAtBytes);
     }
 
     Pressure pressureOn(long shardBytes) {

@@ -6,6 +6,7 @@ import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
 import io.cutline.shard.column.ColumnCache;
 import io.cutline.shard.column.WarmSet;
+import io.cutline.shard.part.Crowding;
 import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
@@ -107,8 +108,13 @@ final class SegmentWriter implements Closeable {
     void add(Memtable memtable) throws IOException {
         long bytes = memtable.bytesToFlush(bufferBytes);
         try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
-            for (var entries = memtable.toLucene(); entries.hasNext(); ) {
+            Crowding crowding = new Crowding();
+            for (var entries = memtable.toLucene(crowding); entries.hasNext(); ) {
                 writer.addDocument(entries.next());
+                if (crowding.isCrowded()) {
+                    writer.flush();
+                    crowding.clear();
+                }
             }
             writer.flush();
         }

@@ -53,12 +53,17 @@ final class ShardFiles extends NRTCachingDirectory {
         if (context.hints().contains(ReadOnceHint.INSTANCE)) {
             return super.openInput(name, context);
         }
-        int[] checksums;
-        // Through a mapping of its own, or every page of every file would count as this process's memory.
-        try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
-            checksums = CheckedInput.checksumsOf(once);
+        BlockChecksums checksums = new BlockChecksums(CheckedInput.blocksIn(fileLength(name)));
+        try {
+            // Through a mapping of its own, or every page of every file would count as this process's memory.
+            try (IndexInput once = super.openInput(name, IOContext.READONCE)) {
+                CheckedInput.takeChecksums(once, checksums);
+            }
+            return CheckedInput.open(super.openInput(name, context), checksums, found -> damage = found);
+        } catch (IOException | RuntimeException e) {
+            checksums.close();
+            throw e;
         }
-        return CheckedInput.open(super.openInput(name, context), checksums, found -> damage = found);
     }
 
     /** Damage that some read has met. That read failed. */

@@ -2,6 +2,7 @@ package io.cutline.shard.store;
 
 import io.cutline.core.memory.Turns;
 import io.cutline.shard.column.ColumnCache;
+import io.cutline.shard.part.ChangeBacklog;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +16,7 @@ record SharedResources(
         Limits limits,
         ColumnCache cache,
         MemtableMemory memtables,
+        ChangeBacklog backlog,
         Turns rewrites,
         Turns flushes,
         Turns merges,

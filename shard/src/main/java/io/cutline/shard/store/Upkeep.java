@@ -13,16 +13,18 @@ final class Upkeep {
     private final ShardState state;
     private final SegmentWriter writer;
     private final Retention retention;
+    private final MemtableMemory memory;
     /** What the segments hold. A merge may drop a row only if what superseded it is in them too, or a crash would lose both. */
     private volatile Progress flushed;
 
     private Progress committed;
     private List<Segment> served;
 
-    Upkeep(ShardState state, SegmentWriter writer, Retention retention, List<Segment> served) {
+    Upkeep(ShardState state, SegmentWriter writer, Retention retention, MemtableMemory memory, List<Segment> served) {
         this.state = state;
         this.writer = writer;
         this.retention = retention;
+        this.memory = memory;
         this.served = served;
         this.flushed = state.progress();
         this.committed = flushed;
@@ -90,7 +92,7 @@ final class Upkeep {
             IOUtils.closeWhileHandlingException(lucene);
             throw e;
         }
-        old.frozenMemtables().forEach(memtable -> memtable.columns().release());
+        old.frozenMemtables().forEach(memory::retire);
         old.release();
     }
 }

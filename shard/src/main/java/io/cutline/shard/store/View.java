@@ -21,6 +21,20 @@ record View(DirectoryReader lucene, List<Segment> segments, List<Memtable> memta
                 Stream.<Part>concat(segments.stream(), memtables.stream()).toList());
     }
 
+    /** For a reader at this number, which then keeps no memtable that has nothing for it. It shares the reference. */
+    View through(long seqNo) {
+        int needed = memtables.size();
+        while (needed > 0 && memtables.get(needed - 1).rowsThrough(seqNo) == 0) {
+            needed--;
+        }
+        if (needed == 0) {
+            return new View(lucene, segments, List.of(), List.copyOf(segments));
+        }
+        return needed == memtables.size()
+                ? this
+                : new View(lucene, segments, List.copyOf(memtables.subList(0, needed)));
+    }
+
     List<Memtable> frozenMemtables() {
         return memtables.subList(0, memtables.size() - 1);
     }

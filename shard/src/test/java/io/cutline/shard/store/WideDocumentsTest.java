@@ -31,12 +31,19 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a shard holds at once is bounded in bytes, however wide its documents are. */
 class WideDocumentsTest {
     private static final int ROWS = 3_000;
     private static final Mapping NOTES = new Mapping(
             List.of(new Mapping.Field("key", FieldType.KEYWORD), new Mapping.Field("note", FieldType.TEXT)));
+    private static final ScanSpec BY_KEY = new ScanSpec(
+            List.of(new Column("note", Type.TEXT), OneShard.COLUMNS.get(1)),
+            Expr.TRUE,
+            List.of(new ScanSpec.Terms(1, Vector.of(Type.TEXT, List.of("wide")))),
+            List.of(0));
 
     @Test
     void aScanEndsItsPagesEarlyAndCanGoOnFromEach(@TempDir Path folder) throws IOException {
@@ -114,35 +121,52 @@ class WideDocumentsTest {
     void aProjectionStopsCopyingTextThatItHasNoRoomFor(@TempDir Path folder) throws IOException {
         long budget = 8 << 20;
         Limits limits = new Limits(budget, 1 << 26, 1 << 26, Duration.ofSeconds(60));
-        var byKey = new ScanSpec(
-                List.of(new Column("note", Type.TEXT), OneShard.COLUMNS.get(1)),
-                Expr.TRUE,
-                List.of(new ScanSpec.Terms(1, Vector.of(Type.TEXT, List.of("wide")))),
-                List.of(0));
         try (OneShard one = new OneShard(folder, limits)) {
-            apply(
-                    one,
-                    NOTES,
-                    IntStream.range(0, ROWS)
-                            .mapToObj(n -> note("d" + n, "k" + n, "short"))
-                            .toList());
-            for (int scan = 0; scan < 6; scan++) {
-                inAnyOrder(one, byKey);
-                one.background.pass(1);
-                one.background.runAll();
-            }
-            assertThat(one.store.projectedScans()).isPositive();
+            project(one);
 
             for (int version = 0; version < 30; version++) {
                 String text = version + "x".repeat(1 << 20);
                 apply(one, NOTES, List.of(note("d", "wide", text)));
                 one.background.pass(1);
                 one.background.runAll();
-                assertThat(inAnyOrder(one, byKey)).containsExactly(List.of(text));
+                assertThat(inAnyOrder(one, BY_KEY)).containsExactly(List.of(text));
                 assertThat(one.store.cachedBytes()).isLessThan(budget);
             }
         }
         assertThat(limits.pool().child(MemoryUse.COLUMNS).usedBytes()).isLessThan(1 << 20);
+    }
+
+    /** The background never runs, as when merges have its threads. Memtables may take 8 MB, and so may what is yet to be followed. */
+    @ParameterizedTest
+    @CsvSource({"6, 1", "12, 0"})
+    void aProjectionThatFallsTooFarBehindLetsGoOfTheDocumentsAndServesNoMore(
+            int megabytes, int projectedScans, @TempDir Path folder) throws IOException {
+        try (OneShard one = new OneShard(folder, new Limits(1 << 26, 4 << 20, 1 << 20, Duration.ofSeconds(60)))) {
+            project(one);
+            long before = one.store.projectedScans();
+            for (int n = 0; n < megabytes; n++) {
+                String source = "{\"key\":\"wide\",\"note\":\"a\",\"pad\":\"" + "x".repeat(1 << 20) + "\"}";
+                apply(one, NOTES, List.of(index("w" + n, source)));
+            }
+
+            assertThat(inAnyOrder(one, BY_KEY)).hasSize(megabytes);
+            assertThat(one.store.projectedScans() - before).isEqualTo(projectedScans);
+        }
+    }
+
+    private static void project(OneShard one) throws IOException {
+        apply(
+                one,
+                NOTES,
+                IntStream.range(0, ROWS)
+                        .mapToObj(n -> note("d" + n, "k" + n, "short"))
+                        .toList());
+        for (int scan = 0; scan < 6; scan++) {
+            inAnyOrder(one, BY_KEY);
+            one.background.pass(1);
+            one.background.runAll();
+        }
+        assertThat(one.store.projectedScans()).isPositive();
     }
 
     /** Only such a scan may read a projection. */

@@ -1,0 +1,36 @@
+package io.cutline.shard.store;
+
+import java.io.Closeable;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.Optional;
+
+/** A checksum for each block of an open file. They grow with a node's data and not with its heap, so many lie outside that. */
+final class BlockChecksums implements Closeable {
+    /** Freeing native memory takes a word with every thread, which a small file is not worth. */
+    private static final int MOST_ON_HEAP = 2048;
+
+    private final Optional<Arena> arena;
+    private final MemorySegment sums;
+
+    @SuppressWarnings("MustBeClosedChecker") // It is closed with this.
+    BlockChecksums(int blocks) {
+        arena = blocks > MOST_ON_HEAP ? Optional.of(Arena.ofShared()) : Optional.empty();
+        sums = arena.map(outside -> outside.allocate(ValueLayout.JAVA_INT, blocks))
+                .orElseGet(() -> MemorySegment.ofArray(new int[blocks]));
+    }
+
+    int get(int block) {
+        return sums.getAtIndex(ValueLayout.JAVA_INT, block);
+    }
+
+    void set(int block, int checksum) {
+        sums.setAtIndex(ValueLayout.JAVA_INT, block, checksum);
+    }
+
+    @Override
+    public synchronized void close() {
+        arena.filter(outside -> outside.scope().isAlive()).ifPresent(Arena::close);
+    }
+}
