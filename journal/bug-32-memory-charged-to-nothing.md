@@ -42,3 +42,4 @@ None of these fixes changed a format or a protocol. The two new bounds lie in th
 ## The fuzzer
 
 `HungryTest` now also sends connections that stop halfway, colliding keywords and words, and slow scans and look-ups on the index that is being written. The requests that a seed sent before are the same.
+With `-Dhungry.seed=9001 -Dhungry.rounds=100 -Dhungry.connections=1500` it passed, in ten minutes on three busy cores. The old failure came once in 400 rounds, so that alone does not show that it is gone.

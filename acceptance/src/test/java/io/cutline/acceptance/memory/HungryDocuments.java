@@ -1,6 +1,9 @@
 package io.cutline.acceptance.memory;
 
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Random bulks for a few ids, whose documents cost far more to parse, index or update than their size suggests. */
 record HungryDocuments(RandomGenerator random) {
@@ -16,6 +19,31 @@ record HungryDocuments(RandomGenerator random) {
             case 3 -> (action("index") + document(bytes) + "\n").repeat(4);
             default -> action("index") + document(bytes) + "\n";
         };
+    }
+
+    /** Values that share a hash in Lucene, or more wide rows than a memtable holds, for a scan or a projection to keep. */
+    String nextForFlushes() {
+        int bits = 10 + random.nextInt(5);
+        Stream<String> colliding = IntStream.range(0, 1 << bits).mapToObj(n -> colliding(n, bits));
+        return switch (random.nextInt(3)) {
+            case 0 ->
+                colliding
+                        .map(key -> action("index") + "{\"n\":0,\"k\":\"" + key + "\"}\n")
+                        .collect(Collectors.joining());
+            case 1 -> action("index") + colliding.collect(Collectors.joining(" ", "{\"n\":0,\"body\":\"", "\"}\n"));
+            default ->
+                IntStream.range(0, 60)
+                        .mapToObj(n -> action("index") + "{\"n\":0,\"k\":\"k" + n + "\",\"f0\":\"" + "y".repeat(400_000)
+                                + "\"}\n")
+                        .collect(Collectors.joining());
+        };
+    }
+
+    /** The two pieces have the same effect on MurmurHash, whatever its seed. */
+    private static String colliding(int number, int bits) {
+        return IntStream.range(0, bits)
+                .mapToObj(bit -> (number >> bit & 1) == 0 ? "lⰴaa'l" : "ăѩaav0")
+                .collect(Collectors.joining());
     }
 
     private String action(String name) {

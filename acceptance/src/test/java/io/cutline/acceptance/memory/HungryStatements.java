@@ -61,6 +61,15 @@ record HungryStatements(RandomGenerator random) {
         };
     }
 
+    /** What keeps the documents of {@code changing} after their flush: a slow scan, or the projection that look-ups bring about. */
+    String nextOnChanges() {
+        return pick(
+                "SELECT count(*) FROM changing WHERE repeat('x', 2000000 + n::int) ~ '(x?x?x?){300}y'",
+                "SELECT " + pick("n", "length(body)") + " FROM changing WHERE k = 'k" + random.nextInt(60) + "'",
+                "SELECT count(*) FROM changing a JOIN tiny b ON a.k = b.k WHERE b.n < " + random.nextInt(60),
+                "SELECT count(*) FROM changing WHERE match(body, 'w" + random.nextInt(60) + "')");
+    }
+
     /** One statement for each loop whose length a client chooses. Unless it is stopped, most would run for minutes or hours. */
     List<String> endless() {
         String count = "SELECT count(*) FROM " + pick("tiny", "wide") + " WHERE ";

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.RestClient;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * No statement or document may end a node that has a heap of 1 GB. For a longer hunt, set {@code -Dhungry.seed} and {@code
- * -Dhungry.rounds}.
+ * -Dhungry.rounds}, and perhaps {@code -Dhungry.connections}.
  */
 class HungryTest {
     private static final int NODES = 3;
@@ -117,7 +118,7 @@ class HungryTest {
     }
 
     @Test
-    void noMixOfStatementsAndDocumentsEndsANode() {
+    void noMixOfStatementsAndDocumentsEndsANode() throws IOException {
         long seed = Long.getLong("hungry.seed", 1);
         for (int round = 0; round < Integer.getInteger("hungry.rounds", 8); round++) {
             Random random = new Random(seed * 1_000_003 + round);
@@ -132,12 +133,21 @@ class HungryTest {
             }
             for (int i = 0; i < 2; i++) {
                 String bulk = new HungryDocuments(random).nextBulk();
-                RestClient rest = cluster.rest(random.nextInt(NODES));
                 sent.add(bulk);
-                outcomes.add(start(() -> rest.bulk(bulk).status() == 500 ? "a bug" : "ok"));
+                outcomes.add(startBulk(random.nextInt(NODES), bulk));
             }
-            List<String> ended = outcomes.stream().map(CompletableFuture::join).toList();
             StringBuilder story = new StringBuilder("seed " + seed + ", round " + round);
+            List<String> ended;
+            try (HungryConnections connections = new HungryConnections()) {
+                if (round % 2 == 1) {
+                    startWorkOnChanges(random, sent, outcomes);
+                }
+                if (round % 4 == 1) {
+                    int count = Integer.getInteger("hungry.connections", 200);
+                    story.append("\n").append(connections.open(cluster.node(random.nextInt(NODES)), count, random));
+                }
+                ended = outcomes.stream().map(CompletableFuture::join).toList();
+            }
             for (int i = 0; i < sent.size(); i++) {
                 story.append("\n").append(brief(sent.get(i))).append("\n    ").append(brief(ended.get(i)));
             }
@@ -176,6 +186,20 @@ class HungryTest {
         String query =
                 "SELECT x" + ", x".repeat(600) + " FROM (SELECT max(7e131000 / 3 + n) AS x FROM tiny WHERE n = 1) t";
         assertThat(outcome(0, query, "1s")).startsWith("57014");
+    }
+
+    private static void startWorkOnChanges(Random random, List<String> sent, List<CompletableFuture<String>> outcomes) {
+        for (int node : IntStream.range(0, NODES).toArray()) {
+            String query = new HungryStatements(random).nextOnChanges();
+            sent.add(query);
+            outcomes.add(start(() -> outcome(node, query, "3s")));
+        }
+        sent.add(new HungryDocuments(random).nextForFlushes());
+        outcomes.add(startBulk(random.nextInt(NODES), sent.getLast()));
+    }
+
+    private static CompletableFuture<String> startBulk(int node, String bulk) {
+        return start(() -> cluster.rest(node).bulk(bulk).status() == 500 ? "a bug" : "ok");
     }
 
     private static CompletableFuture<String> start(Supplier<String> request) {
