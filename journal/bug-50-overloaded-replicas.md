@@ -3,7 +3,7 @@
 **It is partly fixed.**
 
 **How it showed.** On 64 cold machines, [37 queries failed](query-tree.md) since neighbours were too busy to answer pings. In simulation, scans failed with "it is not answering" when every reply of a group's three replicas came 1.5 s late
-and the work was long, or 6 s late. The 64 machines were not run again.
+and the work was long, or 3 s late. The 64 machines were not run again.
 
 **Cause.** A probe is given up after 1 s. So a node that answered everything, but later than that, seemed silent. Its task was cancelled after 3.5 s, with the work done so far, and two such rounds failed the query.
 
