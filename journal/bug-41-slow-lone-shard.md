@@ -15,3 +15,6 @@ failed on the sound nodes (promise 6).
 used to be in every cut, was now in none, so its queries failed: each round was published without it just before its answer came. An overdue round is now published only while no round that is still kept has
 all its answers. `CutServiceTest.anIndexWhoseGroupAnswersJustWithinARoundStaysInTheCuts` failed before that. Delays of 3.3 and 3.5 s now cost what they did at first. At 3.7 s, a tenth of a
 second short of where it always was left out, the index still fell behind. The other indices' cuts may be about 4 s old while a late index is waited for.
+
+**The last tenth of a second.** A round that got whole at 3.9 s was dropped before the next one did, and in that gap an overdue round was published without the late index. Rounds are now also waited for during the 250 ms after
+any got whole. `CutServiceTest.anIndexWhoseGroupAnswersAtTheLastMomentStaysInTheCuts` failed without that. A group that takes longer than a round lasts counts as lost, as it always did: one with three replicas has another leader long before.

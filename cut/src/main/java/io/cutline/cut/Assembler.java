@@ -49,6 +49,9 @@ final class Assembler {
     private static final long OVERDUE_NANOS =
             CutCalls.ROUND_LIMIT.minusMillis(500).toNanos();
 
+    /** A round that gets whole at the last moment is dropped before the next one does. */
+    private static final long NEXT_WHOLE_WITHIN_NANOS = Duration.ofMillis(250).toNanos();
+
     private static final long REPORT_SILENCE_AFTER_NANOS =
             Duration.ofMillis(500).toNanos();
 
@@ -68,6 +71,9 @@ final class Assembler {
     private CompletableFuture<ClusterState> catalogCaughtUp;
 
     private long publishedInstant;
+    /** When a round last got an answer that left it whole. */
+    private long gotWholeNanos;
+
     private long ticks;
     private boolean posting;
 
@@ -80,6 +86,7 @@ final class Assembler {
         this.ledger = Ledger.read(metadataBlob.current()).resumedIn(term);
         this.catalogCaughtUp = catalog.sync();
         this.publishedInstant = scheduler.nanoTime();
+        this.gotWholeNanos = publishedInstant;
     }
 
     long term() {
@@ -145,6 +152,9 @@ final class Assembler {
                 endEpochsWithLosses(whenAsked, round, answers.groups()::containsKey);
                 vouchedGroups.addAll(answers.groups().keySet());
                 answers.groups().keySet().forEach(group -> groupHeardNanos.put(group, scheduler.nanoTime()));
+                if (isWhole().test(round)) {
+                    gotWholeNanos = scheduler.nanoTime();
+                }
                 publishNewest();
             }
         });
@@ -175,11 +185,10 @@ final class Assembler {
         }
         ClusterState state = catalog.state();
         List<IndexInfo> indices = openIndices(state);
-        List<IndexInfo> awaited =
-                indices.stream().filter(this::isWorthWaitingFor).toList();
-        Predicate<Round> isWhole = round -> awaited.stream().allMatch(round::isComplete);
+        Predicate<Round> isWhole = isWhole();
         // While rounds do get whole, however late, publishing them sooner would leave a slow index out of every cut.
-        Predicate<Round> isReady = rounds.stream().anyMatch(isWhole)
+        Predicate<Round> isReady = scheduler.nanoTime() - gotWholeNanos < NEXT_WHOLE_WITHIN_NANOS
+                        || rounds.stream().anyMatch(isWhole)
                 ? isWhole
                 : round -> scheduler.nanoTime() - round.instant() > OVERDUE_NANOS;
         rounds.reversed().stream()
@@ -188,6 +197,13 @@ final class Assembler {
                 .filter(round -> indices.stream().anyMatch(round::isComplete))
                 .findFirst()
                 .ifPresent(round -> publish(round, state));
+    }
+
+    private Predicate<Round> isWhole() {
+        List<IndexInfo> awaited = openIndices(catalog.state()).stream()
+                .filter(this::isWorthWaitingFor)
+                .toList();
+        return round -> awaited.stream().allMatch(round::isComplete);
     }
 
     /** A new index holds up no other while its groups open and elect their leaders. */

@@ -120,6 +120,16 @@ class CutServiceTest {
         }
     }
 
+    /** A round lasts 4 s, and is asked a fifth of a second after its instant. */
+    @ParameterizedTest
+    @ValueSource(ints = {3600, 3650, 3700, 3750})
+    void anIndexWhoseGroupAnswersAtTheLastMomentStaysInTheCuts(int delayMillis) {
+        world.answerDelays.put(world.groups.getFirst().id(), Duration.ofMillis(delayMillis));
+        world.sim.run(Duration.ofSeconds(20));
+        assertThat(SlowNodeTest.oldestCut(world, world.nodes, Duration.ofSeconds(20)))
+                .isLessThan(Duration.ofMillis(4200));
+    }
+
     @Test
     void anIndexWhoseGroupAnswersJustWithinARoundStaysInTheCuts() {
         world.answerDelays.put(world.groups.getFirst().id(), Duration.ofMillis(3500));
