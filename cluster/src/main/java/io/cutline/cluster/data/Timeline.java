@@ -22,8 +22,8 @@ public final class Timeline {
     private static final long MIN_HOLD_NANOS = Duration.ofMillis(10).toNanos();
 
     /**
-     * The most that a wide bracket can cost a write, unless the group's own round trips are long too. It covers any delay
-     * that is too short to get the assembler replaced.
+     * The most that a wide bracket can cost a write, unless the group's own round trips are long too, or the brackets stay
+     * wide. It covers any delay that is too short to get the assembler replaced.
      */
     private static final long HOLD_CAP_NANOS = Duration.ofMillis(200).toNanos();
 
@@ -78,6 +78,7 @@ public final class Timeline {
     private final Scheduler scheduler;
     private final Deque<Note> notes = new ArrayDeque<>();
     private Lineage lineage = Lineage.unknownThrough(Machine.Position.NONE);
+    private final BracketWidths widths = new BracketWidths();
     private long holdNanos = MIN_HOLD_NANOS;
     private long quorumRoundTripNanos;
     private long ledTerm = -1;
@@ -137,6 +138,8 @@ public final class Timeline {
      * if this replica cannot vouch for that.
      */
     public CompletableFuture<Optional<Vouched>> committedAt(LeaderLog raft, long early, long late) {
+        // On a follower too, which then knows what hold it needs as soon as it leads.
+        noteWidth(late - early);
         RaftReplica.Status status = raft.status();
         if (status.role() != RaftReplica.Role.LEADER) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -147,6 +150,10 @@ public final class Timeline {
         return vouched.isEmpty()
                 ? CompletableFuture.completedFuture(vouched)
                 : confirmed.thenApply(stillLeads -> stillLeads ? vouched : Optional.empty());
+    }
+
+    private synchronized void noteWidth(long nanos) {
+        widths.add(scheduler.nanoTime(), nanos);
     }
 
     private CompletableFuture<Boolean> timed(LeaderLog raft, long term) {
@@ -160,8 +167,8 @@ public final class Timeline {
     }
 
     private void setHold(long nanos) {
-        long cap = Math.min(HOLD_CAP_NANOS + ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, MAX_HOLD_NANOS);
-        holdNanos = Math.clamp(nanos, MIN_HOLD_NANOS, cap);
+        long distanceNanos = Math.max(ROUND_TRIPS_ABOVE_CAP * quorumRoundTripNanos, widths.lastingNanos());
+        holdNanos = Math.clamp(nanos, MIN_HOLD_NANOS, Math.min(HOLD_CAP_NANOS + distanceNanos, MAX_HOLD_NANOS));
     }
 
     private synchronized Optional<Vouched> lookBack(long term, long early, long late) {
@@ -169,6 +176,7 @@ public final class Timeline {
         if (term != ledTerm) {
             ledTerm = term;
             ledSinceNanos = now;
+            setHold(2 * widths.lastingNanos());
         }
         if (early <= ledSinceNanos || late >= now) {
             return Optional.empty();

@@ -1,0 +1,33 @@
+package io.cutline.cluster.data;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * How wide the brackets were that a replica was lately asked about. A group that is written without pause can vouch for
+ * none that is wider than its hold. Not thread-safe.
+ */
+final class BracketWidths {
+    /** An assembler that is slow has been replaced by then. One that stays is far away, or this node is slow itself. */
+    private static final long LASTING_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private record Asked(long atNanos, long widthNanos) {}
+
+    private final Deque<Asked> recent = new ArrayDeque<>();
+
+    /** The width that held when the recent ones began. */
+    private long earlierNanos;
+
+    void add(long nowNanos, long widthNanos) {
+        recent.addLast(new Asked(nowNanos, widthNanos));
+        while (nowNanos - recent.getFirst().atNanos() > LASTING_NANOS) {
+            earlierNanos = recent.removeFirst().widthNanos();
+        }
+    }
+
+    /** A width that no bracket has been under for some time. */
+    long lastingNanos() {
+        return recent.stream().mapToLong(Asked::widthNanos).reduce(earlierNanos, Math::min);
+    }
+}

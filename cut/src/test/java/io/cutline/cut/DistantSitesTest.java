@@ -1,0 +1,68 @@
+package io.cutline.cut;
+
+import static io.cutline.cut.SlowNodeTest.oldestCut;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.relay.Tree;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cuts in a healthy cluster of two sites. The assembler and index a are at the near one, and index b is at the far one. */
+class DistantSitesTest {
+    private static final List<String> NEAR = List.of("n0", "n1", "n2");
+    private static final List<String> FAR = List.of("n3", "n4", "n5");
+
+    private final CutWorld world =
+            new CutWorld(1, CutWorld.Bug.NONE, new CutWorld.Shape(6, Tree.DEFAULT, new int[] {0}, new int[] {3}));
+
+    private void separateBy(Duration roundTrip) {
+        world.keepWriting();
+        world.sim.run(Duration.ofSeconds(3));
+        for (String near : NEAR) {
+            for (String far : FAR) {
+                world.sim.network().slowDown(near, far, roundTrip.dividedBy(2));
+                world.sim.network().slowDown(far, near, roundTrip.dividedBy(2));
+            }
+        }
+        world.sim.run(Duration.ofSeconds(10));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {250, 350, 500, 1000})
+    void cutsGoOnAndAWriteWaitsLittleMoreThanARoundTrip(int roundTripMillis) {
+        separateBy(Duration.ofMillis(roundTripMillis));
+        assertThat(oldestCut(world, world.nodes, Duration.ofSeconds(20)))
+                .isLessThan(Duration.ofMillis(300 + 3 * roundTripMillis));
+        assertThat(Duration.ofNanos(world.slowestWriteNanos)).isLessThan(Duration.ofMillis(250 + roundTripMillis));
+        assertThat(world.takeovers).isZero();
+    }
+
+    @Test
+    void aNewLeaderNeedNotFindOutAgainThatTheAssemblerIsFar() {
+        separateBy(Duration.ofMillis(500));
+        world.groups.getLast().log().elect("n3", "n4");
+        world.groups.getLast().log().tellTerm("n3", "n5");
+        assertThat(oldestCut(world, world.nodes, Duration.ofSeconds(10))).isLessThan(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void writesAreQuickAgainOnceTheDelayEnds() {
+        separateBy(Duration.ofMillis(500));
+        world.sim.network().heal();
+        world.sim.run(Duration.ofSeconds(3));
+        world.slowestWriteNanos = 0;
+        world.sim.run(Duration.ofSeconds(1));
+        assertThat(Duration.ofNanos(world.slowestWriteNanos)).isLessThan(Duration.ofMillis(30));
+    }
+
+    /** Promise 4 asks for 1.5 s. A cut takes three round trips to be dated at the far site. Once that is fixed, turn this round. */
+    @Test
+    void expectedToFailTheFarSitesCutsAreFresh() {
+        separateBy(Duration.ofMillis(500));
+        assertThat(oldestCut(world, NEAR, Duration.ofSeconds(5))).isLessThan(Duration.ofMillis(1500));
+        assertThat(oldestCut(world, FAR, Duration.ofSeconds(5))).isGreaterThan(Duration.ofMillis(1500));
+    }
+}
