@@ -26,6 +26,7 @@ The refused work had no fix for [bug 57](bug-57-way-round-forgotten.md), which g
 | Compiled regular expressions filled the heap | [bug 24](bug-24-regex-memory.md) |
 | `LIKE`, `translate` and the folding of constants could not be stopped | [bugs 25](bug-25-expressions-cannot-be-stopped.md) and [26](bug-26-planning-cannot-be-stopped.md) |
 | Raft's caches were not counted | [bug 27](bug-27-ordinary-writes-end-nodes.md) |
+| Packet loss at one node aged cuts beyond 5 s. Counting two stalls as lag worked, but followers then took the lead from sound nodes that were busy | [bug 42](bug-42-lossy-node.md) |
 | A report failed a replica while Ratis closed itself | [bug 52](bug-52-report-while-ratis-closes.md) |
 
 A statement's uncharged literals, and a view's answer that a cursor holds, belong to bugs 29 and 28.
@@ -36,7 +37,6 @@ Unless its row says so, none of these was staged again here. That f5f98ea has th
 
 | bug | why its fix was not taken |
 | --- | --- |
-| Packet loss at one node ages cuts beyond 5 s (bug 42, seed 512) | Counting two stalls as lag worked under 40% loss. But followers then took the lead from sound nodes, in floods of writes and on busy machines, which aged cuts to 4.1 s. A milder rule made that rarer, did not end it, and never met real loss |
 | Cold nodes refuse their usual load (bug 44; seeds 700, 712, 715 and others) | Four of its five versions were wrong. The last still failed seed 700, and the older code passed the same seeds on the same machines |
 | Cold nodes on a full machine give cuts of 3 s, and slow first queries | Apart from the new index, the changes were tuning of flushes, columns and the compiler, with no gain on the reference set-up |
 | Crowded nodes collect garbage so often that a flood of writes is served at 61% (seed 230) | The old code did not fail in that comparison, and the collector's new settings were suspected of the takeovers above |

@@ -12,10 +12,17 @@ import java.util.random.RandomGenerator;
 public final class SimNetwork {
     private record Link(String from, String to) {}
 
+    private static final Duration RETRANSMISSION = Duration.ofMillis(200);
+
+    /** A connection that is silent for longer is replaced. */
+    private static final Duration LONGEST_STALL = Duration.ofMillis(4500);
+
     private final Simulation simulation;
     private final Set<Link> blocked = new HashSet<>();
     private final Map<String, Duration> slowNodes = new HashMap<>();
     private final Map<Link, Duration> slowLinks = new HashMap<>();
+    private final Map<String, Double> lossyNodes = new HashMap<>();
+    private final Map<Link, Long> stalledUntilNanos = new HashMap<>();
     private double lossChance;
     private double spikeChance;
     private Duration meanSpike = Duration.ZERO;
@@ -26,6 +33,14 @@ public final class SimNetwork {
 
     public void loseMessages(double chance) {
         lossChance = chance;
+    }
+
+    /**
+     * Loses this share of the packets to and from a node, as TCP shows it. A message is sent again after a wait that doubles
+     * whenever it or its acknowledgement is lost once more, and those behind it wait too.
+     */
+    public void losePackets(String node, double share) {
+        lossyNodes.put(node, share);
     }
 
     /** Holds up this share of the messages by an exponential delay, so that others overtake them. */
@@ -65,6 +80,7 @@ public final class SimNetwork {
         blocked.clear();
         slowNodes.clear();
         slowLinks.clear();
+        lossyNodes.clear();
         lossChance = 0;
         spikeChance = 0;
     }
@@ -81,7 +97,24 @@ public final class SimNetwork {
                     .getOrDefault(from, Duration.ZERO)
                     .plus(slowLinks.getOrDefault(new Link(from, to), Duration.ZERO))
                     .toNanos();
-            simulation.afterNanos(random.nextLong(100_000, 700_000) + spike + slowness, arrival);
+            simulation.afterNanos(
+                    random.nextLong(100_000, 700_000) + spike + slowness + stallNanos(new Link(from, to)), arrival);
         }
+    }
+
+    private long stallNanos(Link link) {
+        double share = Math.max(lossyNodes.getOrDefault(link.from(), 0.0), lossyNodes.getOrDefault(link.to(), 0.0));
+        if (share == 0) {
+            return 0;
+        }
+        long now = simulation.nowNanos();
+        long stall = Math.max(0, stalledUntilNanos.getOrDefault(link, now) - now);
+        if (stall == 0 && simulation.random().nextDouble() < share) {
+            do {
+                stall = Math.min(2 * stall + RETRANSMISSION.toNanos(), LONGEST_STALL.toNanos());
+            } while (stall < LONGEST_STALL.toNanos() && simulation.random().nextDouble() > (1 - share) * (1 - share));
+            stalledUntilNanos.put(link, now + stall);
+        }
+        return stall;
     }
 }

@@ -49,13 +49,17 @@ public final class PeerHealth {
      * @param backlogs has the peers to which the sender's writes queue for long
      * @param diskNanos how long a sync takes on the sender
      * @param slowDisk whether that has been long for some time
+     * @param stalls for each opinion, the count of {@link Stalls}
+     * @param pausedNanos by the sender's {@link Pulse}
      */
     record Pong(
             Map<String, Spread> opinions,
             Map<String, Spread> backlogs,
             @Added(tag = 0, skippable = true) long diskNanos,
-            @Added(tag = 1, skippable = true) boolean slowDisk) {
-        static final Pong NONE = new Pong(Map.of(), Map.of(), 0, false);
+            @Added(tag = 1, skippable = true) boolean slowDisk,
+            @Added(tag = 2, skippable = true) Map<String, Integer> stalls,
+            @Added(tag = 3, skippable = true) Optional<Long> pausedNanos) {
+        static final Pong NONE = new Pong(Map.of(), Map.of(), 0, false, Map.of(), Optional.empty());
     }
 
     private static final Rpc<Ping, Pong> PING = Rpc.of("peer.ping", Rpc.Lane.CONTROL, Ping.class, Pong.class);
@@ -71,6 +75,7 @@ public final class PeerHealth {
         final String name;
         final RoundTrips trips = new RoundTrips();
         final RoundTrips writeTrips = new RoundTrips();
+        final Stalls stalls = new Stalls();
         /** By the node in question, when this peer's opinion of it was last wanted. */
         final Map<String, Long> questions = new TreeMap<>();
 
@@ -79,6 +84,9 @@ public final class PeerHealth {
         boolean hasMuchFasterDisk;
 
         OptionalLong diskLaggedNanos = OptionalLong.empty();
+        /** The last that it told of, which outlasts a ping that fails. */
+        Optional<Long> pausedNanos = Optional.empty();
+
         boolean sharesAGroup;
         long watchedNanos;
         long pingedInTick;
@@ -91,6 +99,7 @@ public final class PeerHealth {
     private final Transport transport;
     private final Scheduler scheduler;
     private final OwnDisk disk;
+    private final Pulse pulse;
     private final Map<String, Pinged> watched = new TreeMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private ClusterState listed = ClusterState.EMPTY;
@@ -103,6 +112,7 @@ public final class PeerHealth {
                 transport, scheduler, (node, sentNanos) -> peer(node).replied(sentNanos));
         this.scheduler = scheduler;
         disk = new OwnDisk(scheduler);
+        pulse = new Pulse(transport, scheduler);
         lostNanos = scheduler.nanoTime() - Peer.SETTLING.toNanos();
         transport.serve(Peer.PROBE, (_, empty) -> CompletableFuture.completedFuture(empty));
         transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
@@ -157,6 +167,7 @@ public final class PeerHealth {
 
     /** As {@link #watch}, and times the way that appends take to them as well. */
     public synchronized void watchVoters(Collection<String> voters) {
+        pulse.startOnce();
         for (String voter : voters) {
             watch(voter);
             pinged(voter).ifPresent(peer -> peer.sharesAGroup = true);
@@ -164,15 +175,44 @@ public final class PeerHealth {
     }
 
     /**
-     * The other followers that also find their leader lagging, if with this node they are a majority of the voters.
+     * The other followers that also find their leader lagging or losing packets, if with this node they are a majority of the voters.
      * Otherwise none. Ask several times a second, as opinions come with later pings.
      */
     public synchronized List<String> alliesAgainst(String leader, Collection<String> voters) {
         return majority(
                 leader,
                 voters,
-                fellow -> spread(leader).lagsBehind(spread(fellow))
-                        && opinion(fellow, leader).lagsBehind(spread(fellow)));
+                fellow -> (spread(leader).lagsBehind(spread(fellow))
+                                && opinion(fellow, leader).lagsBehind(spread(fellow)))
+                        || losesPackets(leader, fellow));
+    }
+
+    /**
+     * Whether a node's links to this one and to a fellow both keep stalling, while theirs to each other never does. Links
+     * stall at different moments, so the two would seldom find it lagging at once.
+     */
+    private boolean losesPackets(String node, String fellow) {
+        int here = stallsOrLag(stalls(node), spread(node), fellow);
+        if (here == 0 || !Stalls.isSound(stalls(fellow), spread(fellow))) {
+            return false;
+        }
+        int there = stallsOrLag(lastPong(fellow).stalls().getOrDefault(node, 0), opinion(fellow, node), fellow);
+        Spread back = opinion(fellow, transport.self());
+        return Stalls.isSound(lastPong(fellow).stalls().getOrDefault(transport.self(), 1), back)
+                && there > 0
+                && here + there >= Stalls.tooMany(stallsBeside(node), scheduler.nanoTime());
+    }
+
+    private List<Stalls> stallsBeside(String node) {
+        return watched.values().stream()
+                .filter(peer -> !peer.name.equals(node))
+                .map(peer -> peer.stalls)
+                .toList();
+    }
+
+    /** A stall that has not ended shows only as lag. */
+    private int stallsOrLag(int stalls, Spread spread, String fellow) {
+        return spread.lagsBehind(spread(fellow)) ? Math.max(Stalls.LONG, stalls) : stalls;
     }
 
     /** As {@link #alliesAgainst}, but judged by how long the leader's appends queue on their way to the followers. */
@@ -219,7 +259,9 @@ public final class PeerHealth {
     public synchronized boolean isFitToLead(String heir, Collection<String> voters) {
         return peer(heir).hasBeenWellFor(Peer.SETTLING)
                 && !hasDiskLaggedLately(heir)
-                && others(voters, heir).allMatch(fellow -> spread(heir).keepsUpWith(spread(fellow)));
+                && others(voters, heir)
+                        .allMatch(fellow ->
+                                spread(heir).keepsUpWith(spread(fellow)) && (stalls(heir) == 0 || stalls(fellow) > 0));
     }
 
     /** The watched peers that lag behind the fastest. */
@@ -281,6 +323,10 @@ public final class PeerHealth {
         return pinged(node).map(peer -> peer.trips.spread(scheduler.nanoTime())).orElse(Spread.UNKNOWN);
     }
 
+    private int stalls(String node) {
+        return pinged(node).map(peer -> peer.stalls.count(scheduler.nanoTime())).orElse(0);
+    }
+
     private Spread writeSpread(String node) {
         return pinged(node)
                 .map(peer -> peer.writeTrips.spread(scheduler.nanoTime()))
@@ -298,11 +344,13 @@ public final class PeerHealth {
 
     private synchronized Pong answer(Ping ping) {
         Map<String, Spread> opinions = new TreeMap<>();
+        Map<String, Integer> stalls = new TreeMap<>();
         for (String node : ping.about()) {
             watch(node);
             opinions.put(node, spread(node));
+            stalls.put(node, stalls(node));
         }
-        return new Pong(opinions, backlogs, disk.delayNanos(), disk.isSlow());
+        return new Pong(opinions, backlogs, disk.delayNanos(), disk.isSlow(), stalls, pulse.pausedNanos());
     }
 
     private void tick() {
@@ -346,6 +394,7 @@ public final class PeerHealth {
         peer.pingedInTick = ticks;
         RoundTrips.Ping timed = peer.trips.sent(now);
         Ping ping = new Ping(List.copyOf(peer.questions.keySet()));
+        Optional<Long> pausedBefore = pausedAtBothEnds(peer);
         return () -> transport.call(peer.name, PING, ping, TIMEOUT).whenComplete((pong, failure) -> {
             synchronized (this) {
                 peer.lastPong = failure == null ? pong : Pong.NONE;
@@ -354,11 +403,28 @@ public final class PeerHealth {
                     peer.diskLaggedNanos = OptionalLong.of(scheduler.nanoTime());
                 }
                 end(timed, failure == null);
+                if (failure == null) {
+                    peer.pausedNanos = pong.pausedNanos();
+                    pausedBefore.ifPresent(before -> noteStall(peer, timed, before));
+                }
             }
             if (failure != null) {
                 peer(peer.name).missedPing();
             }
         });
+    }
+
+    private Optional<Long> pausedAtBothEnds(Pinged peer) {
+        return peer.pausedNanos.flatMap(there -> pulse.pausedNanos().map(here -> here + there));
+    }
+
+    /** A busy node stalls pings too, but is no worse a leader than the next would be. A sum that falls shows a restart. */
+    private void noteStall(Pinged peer, RoundTrips.Ping answered, long pausedBeforeNanos) {
+        pausedAtBothEnds(peer)
+                .map(after -> after - pausedBeforeNanos)
+                .filter(paused -> paused >= 0)
+                .ifPresent(paused -> peer.stalls.answered(
+                        answered.sentNanos(), scheduler.nanoTime(), peer.trips.excessNanos(answered) - paused));
     }
 
     private Runnable prepareWritePing(Pinged peer, long now) {

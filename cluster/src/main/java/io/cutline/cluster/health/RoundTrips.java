@@ -54,6 +54,10 @@ final class RoundTrips {
             tookNanos = NEVER_NANOS;
         }
 
+        long sentNanos() {
+            return sentNanos;
+        }
+
         private boolean wasAnswered() {
             return tookNanos != OUT && tookNanos != NEVER_NANOS;
         }
@@ -80,6 +84,15 @@ final class RoundTrips {
         return new Spread(
                 sorted.length < MOST ? 0 : sorted[sorted.length - MOST],
                 known ? sorted[sorted.length - 2] : NEVER_NANOS);
+    }
+
+    /** By how much a ping that was answered took longer than the fastest. */
+    long excessNanos(Ping answered) {
+        return answered.tookNanos
+                - pings.stream()
+                        .filter(Ping::wasAnswered)
+                        .mapToLong(ping -> ping.tookNanos)
+                        .reduce(answered.tookNanos, Math::min);
     }
 
     /** Whether more pings would soon tell something new. */

@@ -24,6 +24,8 @@ final class Takeover {
     private final Supplier<RatisRun> run;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
+    private Optional<String> lastLeader = Optional.empty();
+
     /** Writes that would fill any node's link give each leader a backlog in turn, and must not keep the lead going round. */
     private long heedBacklogFromNanos = System.nanoTime();
 
@@ -43,6 +45,11 @@ final class Takeover {
         health.watchVoters(voters);
         long term = ratis.term();
         Optional<String> leader = ratis.leader().filter(node -> !node.equals(self()));
+        if (ratis.leader().isPresent()) {
+            lastLeader = leader;
+        } else {
+            lastLeader.ifPresent(deposed -> blameIfItLags(deposed, voters));
+        }
         if (leader.isEmpty() || !attempt.isDone()) {
             return;
         }
@@ -63,6 +70,15 @@ final class Takeover {
                                 allies.stream().map(CompletableFuture::join).toList());
                         return null;
                     }));
+        }
+    }
+
+    /** A fellow that stood may lose after all, to an append that was on its way. Whoever wins then must not hand the lead back. */
+    private void blameIfItLags(String deposed, List<String> voters) {
+        boolean isAlive = health.peer(deposed).nanosSinceHeard()
+                < wiring.settings().heartbeat().multipliedBy(2).toNanos();
+        if (isAlive && !health.alliesAgainst(deposed, voters).isEmpty()) {
+            health.blame(deposed);
         }
     }
 
