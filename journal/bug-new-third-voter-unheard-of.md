@@ -13,4 +13,5 @@ The one that promises decides, since it has just started and so has fresh metada
 **Cost.** One added field, which the older build skips. If one of two voters restarts while a third is being added and is down, the group now waits until that returns or the move is given up. The metadata cannot give up its own move.
 The same holds for the moment between a dead third's removal and its being recorded.
 
-**What is left.** A newcomer whose move was given up is not asked, though it may have become a voter. By reading, the same loss is then possible while it is down. That was not staged.
+**What is left.** A newcomer whose move was given up is not asked, though it may have become a voter. The same loss is then possible while it is down.
+`FormerVoterTest.expectedToFailANewcomerThatWasGivenUp…` shows the election in the model, where such a group looks like any pair. The fix left to try is to ask `GroupInfo.abandoned` too, at the price of waiting for a node that may be gone for good.

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FormerVoterTest {
     private static final List<String> BEFORE = List.of("d", "e", "f");
     private static final List<String> NOW = List.of("a", "b", "c");
+    private static final List<String> PAIR = List.of("a", "b");
 
     private record Owner(List<String> target, List<String> learners) implements ModelRaft.Owner {
         @Override
@@ -71,15 +72,10 @@ class FormerVoterTest {
      */
     @Test
     void aVoterThatMissedTheComingOfAThirdIsNotElectedByAnEmptyDisk() {
-        List<String> pair = List.of("a", "b");
         Seeds.run(10, 100, seed -> {
             Simulation sim = new Simulation(seed);
             Disk kept = new Disk();
-            start(sim, "a", pair, kept);
-            ModelRaft behind = start(sim, "b", pair);
-            sim.run(Duration.ofSeconds(20));
-            sim.network().isolate("b", List.of("a"));
-            sim.run(Duration.ofSeconds(20));
+            ModelRaft behind = cutOffOneOfTwo(sim, kept);
             Disk newcomers = kept.duplicate();
             newcomers.log.add(new ModelRaft.Entry(newcomers.term, 0, NOW, List.of()));
 
@@ -92,6 +88,25 @@ class FormerVoterTest {
             ModelRaft newcomer = start(sim, "c", NOW, newcomers);
             assertThat(sim.runUntil(newcomer::leads, Duration.ofSeconds(60))).isTrue();
         });
+    }
+
+    /** The same, but the move was given up while c was down, so neither the members nor the target name it. */
+    @Test
+    void expectedToFailANewcomerThatWasGivenUpIsNotWaitedFor() {
+        Simulation sim = new Simulation(1);
+        ModelRaft behind = cutOffOneOfTwo(sim, new Disk());
+        start(sim, "a", PAIR);
+        sim.network().heal();
+        assertThat(sim.runUntil(behind::leads, Duration.ofSeconds(30))).isTrue();
+    }
+
+    private static ModelRaft cutOffOneOfTwo(Simulation sim, Disk others) {
+        start(sim, "a", PAIR, others);
+        ModelRaft behind = start(sim, "b", PAIR);
+        sim.run(Duration.ofSeconds(20));
+        sim.network().isolate("b", List.of("a"));
+        sim.run(Duration.ofSeconds(20));
+        return behind;
     }
 
     /** The log has swapped c, which is dead, for d, and the metadata has yet to record it. */
