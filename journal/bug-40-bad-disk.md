@@ -19,6 +19,16 @@ The probe waits in none of the node's queues and needs next to no CPU, so a node
 **Tests.** `AbdicationTest` has real Ratis, with a serial thread that hangs and with a leader that never gets ready. Both fail if the host does not act on the probe. `OwnDiskTest` has the verdicts, in simulation. Both scripts now say `ok`.
 `bin/cutline check` has two new faults, `slow-disk` and `hung-disk`, which are dealt only by name.
 
+**Runs,** on four cores of a busy machine. **Seed 16 now keeps promise 6, but did not pass.** It was run twice, and missed promise 4 each time, by the oldest of about 95 answers on idle indices.
+
+| run | beside the bad disks | what else |
+| --- | --- | --- |
+| seed 16, when a lead went back after 5 s | oldest cut 3.1 s, writes stalled 3.0 s | P4: 1,650 ms, as eight leads went back at once. A busy index had 1,766 ms before any fault |
+| seed 16, with the 30 s | 4.1 s and 2.5 s | P4: 1,527 ms, just after the warm-up, before any fault or hand-over |
+| `bin/cutline check --seed 40 --faults hung-disk,slow-disk@assembler,write-flood`, at 500 writes and 3 joins a second | 3.3 s and 1.9 s | The flood cost no node a lead. It broke promise 9, with a p99 of 7.9 s to an answer. f5f98ea broke it too, with 6.2 s |
+
+The 30 s are for disks that come and go. They put off the return of the leads, and make it no cheaper.
+
 **The cost.** Four small syncs a second on every node, and a file `node.probe`. The pong has two new fields, which an older build skips. An older node's disk counts as fast.
 
 **What is left.** A group with one or two voters cannot do without the bad disk. A disk that passes the probe but is too narrow for the log loses its leads by the old check, and gets them back.
