@@ -40,10 +40,10 @@ in one untimed run of five faults.
 memtable is not small. So it queued behind every text of 15 MB, each of which takes seconds, and its writers soon had to wait for it. The two threads that flush in the background could both be in that queue too.
 
 A memtable with a document of over 2 MB now waits in a queue of its own (`Turns.takeAside`), on threads of its own. Both new cases in `FlushMemoryTest` fail without that.
-In one run each, on busy cores, the slowest ordinary write took 20 s before, when two got 503, and 2.4 s after, when none failed.
+On busy cores the slowest ordinary write took 20 s in one run before, when two got 503, and 2.4 and 2.3 s in two runs after, when none failed.
 
-The cost: a wide flush and an ordinary one can now run together, so the wide one is charged to the pool in full, and caches give way by a tenth of the pool more. Of the wide texts, 9 of 15 were saved in time before, and 6 of 14 after.
-Ordinary flushes of different indices still wait for one another, and wide writes can still fill a leader's `writes`, which neither run showed.
+The cost: a wide flush and an ordinary one can now run together, so the wide one is charged to the pool in full, and caches give way by a tenth of the pool more. Of the wide texts, 9 of 15 were saved in time before, and 6 of 14 and 7 of 15 after.
+Ordinary flushes of different indices still wait for one another, and wide writes can still fill a leader's `writes`, which no run showed.
 
 ## What is left
 
