@@ -3,6 +3,7 @@ package io.cutline.cut;
 import io.cutline.cluster.relay.Tree;
 import io.cutline.cluster.state.Catalog;
 import io.cutline.cluster.state.ClusterState;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
@@ -47,8 +48,17 @@ final class Arrivals {
                 ARRIVED,
                 (_, question) -> board.acquire(new Cuts.Wanted(List.of(), question.id(), false, Duration.ofDays(1)))
                         .thenAccept(CutLease::close)
-                        .thenComposeAsync(_ -> ask(question.below(), question.id()), scheduler)
-                        .thenApply(_ -> Rpc.Empty.INSTANCE));
+                        .thenComposeAsync(_ -> relay(question), scheduler));
+    }
+
+    /** A relay that hears none of its nodes may be the one that is cut off, so it leaves them to its parent. */
+    private CompletableFuture<Rpc.Empty> relay(Question question) {
+        return ask(question.below(), question.id()).thenApply(heard -> {
+            if (!heard && !question.below().isEmpty()) {
+                throw ErrorCode.UNAVAILABLE.error("node ", transport.self(), " reaches none of its branch");
+            }
+            return Rpc.Empty.INSTANCE;
+        });
     }
 
     /** Completes when every node that is up has this cut or a later one, or has run out of time. */
@@ -56,22 +66,25 @@ final class Arrivals {
         if (id > askedId) {
             ClusterState state = catalog.state();
             askedId = id;
-            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id);
+            asked = ask(state.nodes().keySet().stream().filter(state::isUp).toList(), id)
+                    .thenRun(() -> {});
         }
         return asked;
     }
 
-    private CompletableFuture<Void> ask(List<String> nodes, long id) {
-        return CompletableFuture.allOf(
-                tree.branches(nodes).stream().map(branch -> ask(branch, id)).toArray(CompletableFuture<?>[]::new));
+    /** Says whether any of them answered. */
+    private CompletableFuture<Boolean> ask(List<String> nodes, long id) {
+        return tree.branches(nodes).stream()
+                .map(branch -> ask(branch, id))
+                .reduce(CompletableFuture.completedFuture(false), (a, b) -> a.thenCombine(b, Boolean::logicalOr));
     }
 
     /** A relay that fails has said nothing of the nodes below it, which may be sound. */
-    private CompletableFuture<Void> ask(Tree.Branch branch, long id) {
+    private CompletableFuture<Boolean> ask(Tree.Branch branch, long id) {
         Duration patience = branch.below().isEmpty() ? PATIENCE : RELAY_PATIENCE;
         return transport
                 .call(branch.head(), ARRIVED, new Question(id, branch.below()), patience)
-                .thenRun(() -> {})
+                .thenApply(_ -> true)
                 .exceptionallyComposeAsync(_ -> ask(branch.below(), id), scheduler);
     }
 }

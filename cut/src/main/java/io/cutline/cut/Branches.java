@@ -9,12 +9,16 @@ import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -47,7 +51,7 @@ final class Branches {
     private final Tree tree;
 
     private final StreamingCall<CutCalls.Question, CutCalls.Answers> relayed;
-    private final Map<String, Link> links = new HashMap<>();
+    private final Map<String, Link> links = new ConcurrentHashMap<>();
     private final List<Inquiry> inquiries = new ArrayList<>();
 
     Branches(
@@ -67,46 +71,58 @@ final class Branches {
     }
 
     private List<Tree.Branch> branches(List<String> nodes) {
-
-        List<Tree.Branch> branches = new ArrayList<>();
-        tree.branches(nodes).forEach(branch -> route(branch, branches));
-        return branches;
+        return tree.branches(nodes).stream()
+                .flatMap(branch -> routes(branch).stream())
+                .toList();
     }
 
     /**
      * A deputy gets the same list as the head would have, with itself in it, so nothing changes further down. Those passed
      * over are still probed, to see when they are fit again.
      */
-    private void route(Tree.Branch branch, List<Tree.Branch> routes) {
+    private List<Tree.Branch> routes(Tree.Branch branch) {
         if (branch.below().isEmpty() || isFit(branch.head())) {
-            routes.add(branch);
-            return;
+            return List.of(branch);
         }
-        List<String> deputies = tree.deputies(branch)
-                .filter(catalog.state()::isUp)
-                .limit(MAX_DEPUTIES)
+        List<String> rivals = Stream.concat(
+                        Stream.of(branch.head()),
+                        tree.deputies(branch).filter(catalog.state()::isUp).limit(MAX_DEPUTIES))
                 .toList();
         // If the first deputy is late as well, the trouble is likely at this end, and a head that answers again is the
         // best bet.
-        boolean backToHead = answersAgain(branch.head()) && !deputies.isEmpty() && !isFit(deputies.getFirst());
-        String chosen = backToHead
-                ? branch.head()
-                : deputies.stream().filter(this::isFit).findFirst().orElse(branch.head());
-        Stream.concat(Stream.of(branch.head()), deputies.stream().takeWhile(deputy -> !deputy.equals(chosen)))
-                .filter(node -> !node.equals(chosen))
-                .forEach(node -> routes.add(new Tree.Branch(node, List.of())));
-        routes.add(new Tree.Branch(chosen, branch.below()));
+        boolean backToHead = answersAgain(branch.head()) && rivals.size() > 1 && !isFit(rivals.get(1));
+        Optional<String> fit = backToHead
+                ? Optional.of(branch.head())
+                : rivals.stream().filter(this::isFit).findFirst();
+        // In a distant zone none is ever fit, and one of them must relay all the same.
+        String chosen =
+                fit.orElseGet(() -> Collections.min(rivals, Comparator.comparingLong(this::passedOverForNanos)));
+        int passed = fit.filter(_ -> !backToHead).map(rivals::indexOf).orElse(rivals.size());
+        return Stream.concat(
+                        rivals.stream()
+                                .limit(passed)
+                                .filter(node -> !node.equals(chosen))
+                                .map(node -> new Tree.Branch(node, List.of())),
+                        Stream.of(new Tree.Branch(chosen, branch.below())))
+                .toList();
     }
 
     private boolean answersAgain(String node) {
-        return catalog.state().isUp(node)
-                && links.containsKey(node)
-                && links.get(node).isPrompt();
+        return mayRelay(node) && links.containsKey(node) && links.get(node).isPrompt();
     }
 
     /** Each change of route costs the rounds under way, so a node that was late is passed over for a while. */
     private boolean isFit(String node) {
-        return catalog.state().isUp(node) && health.peer(node).hasBeenWellFor(Peer.SETTLING);
+        return mayRelay(node) && health.peer(node).hasBeenWellFor(Peer.SETTLING);
+    }
+
+    private boolean mayRelay(String node) {
+        return catalog.state().isUp(node) && passedOverForNanos(node) == 0;
+    }
+
+    private long passedOverForNanos(String node) {
+        Link link = links.get(node);
+        return link == null ? 0 : link.passedOverForNanos(scheduler.nanoTime());
     }
 
     /**
@@ -116,13 +132,42 @@ final class Branches {
     private Map<String, List<String>> belowHeadsFitSoon(List<String> nodes) {
         Map<String, List<String>> below = new HashMap<>();
         for (Tree.Branch branch : tree.branches(nodes)) {
-            if (!branch.below().isEmpty()
-                    && catalog.state().isUp(branch.head())
-                    && health.peer(branch.head()).hasBeenWellFor(Peer.SETTLING.minus(HAND_OVER))) {
+            if (!branch.below().isEmpty() && isFitSoon(branch.head())) {
                 below.put(branch.head(), branch.below());
             }
         }
         return below;
+    }
+
+    private boolean isFitSoon(String head) {
+        long passedOverNanos = passedOverForNanos(head);
+        return catalog.state().isUp(head)
+                && (passedOverNanos > 0
+                        ? passedOverNanos < HAND_OVER.toNanos()
+                        : health.peer(head).hasBeenWellFor(Peer.SETTLING.minus(HAND_OVER)));
+    }
+
+    /** How long the quickest child among these nodes takes to answer, or zero if none is being probed. For any thread. */
+    long onwardNanos(List<String> nodes) {
+        long now = scheduler.nanoTime();
+        return nodes.stream()
+                .filter(node ->
+                        !node.equals(transport.self()) && catalog.state().isUp(node))
+                .map(links::get)
+                .filter(link -> link != null && !link.isStale(now))
+                .mapToLong(link -> link.lagNanos(now))
+                .min()
+                .orElse(0);
+    }
+
+    private void compareRivals(Tree.Branch branch, long now) {
+        List<Link> rivals = routes(branch).stream()
+                .map(route -> links.get(route.head()))
+                .filter(Objects::nonNull)
+                .toList();
+        long bestNanos =
+                rivals.stream().mapToLong(link -> link.lagNanos(now)).min().orElse(0);
+        rivals.forEach(link -> link.compareWithRivals(bestNanos, now));
     }
 
     void probe(List<String> nodes, CutCalls.Troubles troubles) {
@@ -130,7 +175,7 @@ final class Branches {
 
         List<Tree.Branch> branches = branches(nodes);
         List<Link> siblings = branches.stream()
-                .map(branch -> links.computeIfAbsent(branch.head(), _ -> new Link()))
+                .map(branch -> links.computeIfAbsent(branch.head(), _ -> new Link(now)))
                 .toList();
         // If no sibling is prompt the trouble is likely here, and no deputy would do better.
         boolean judging = siblings.stream().anyMatch(Link::isPrompt)
@@ -156,6 +201,7 @@ final class Branches {
                         scheduler.execute(() -> link.answered(sent, received, reading, bestNanos));
                     });
         }
+        tree.branches(nodes).forEach(branch -> compareRivals(branch, now));
         links.values().removeIf(link -> now - link.probedNanos() > CutCalls.ROUND_LIMIT.toNanos());
         inquiries.removeIf(this::pursue);
     }

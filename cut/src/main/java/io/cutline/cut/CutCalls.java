@@ -38,8 +38,18 @@ final class CutCalls {
             Map<UUID, Integer> lostEpochs,
             @Added(tag = 0, skippable = true) Set<UUID> unprovenGroups) {}
 
-    /** {@code clock} is drawn at random when a process starts, since a restart is a new clock. */
-    record Reading(long clock, long nanos) {}
+    /**
+     * @param clock is drawn at random when a process starts, since a restart is a new clock
+     * @param onwardNanos from a relay, how long the quickest of its children takes to answer it
+     */
+    record Reading(
+            long clock,
+            long nanos,
+            @Added(tag = 0, skippable = true) long onwardNanos) {
+        Reading(long clock, long nanos) {
+            this(clock, nanos, 0);
+        }
+    }
 
     /** At the instant in question, that clock read from {@code early} to {@code late}. */
     record Bracket(long clock, long early, long late) {}

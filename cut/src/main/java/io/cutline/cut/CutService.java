@@ -88,7 +88,8 @@ public final class CutService implements Cuts {
             if (!probe.below().isEmpty()) {
                 scheduler.execute(() -> branches.probe(probe.below(), probe.troubles()));
             }
-            return CompletableFuture.completedFuture(new CutCalls.Reading(clock, scheduler.nanoTime()));
+            return CompletableFuture.completedFuture(
+                    new CutCalls.Reading(clock, scheduler.nanoTime(), branches.onwardNanos(probe.below())));
         });
         transport.serve(CutCalls.ASK, (_, bracket) -> answer(bracket));
         transport.serve(CutCalls.PUBLISH, (_, published) -> {

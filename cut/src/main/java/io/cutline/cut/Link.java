@@ -1,5 +1,6 @@
 package io.cutline.cut;
 
+import io.cutline.cluster.health.Peer;
 import java.time.Duration;
 
 /** What a node knows of one child in the tree: its clock, and how promptly it gives readings of that. */
@@ -9,10 +10,26 @@ final class Link {
 
     private static final long PROMPT_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** More than lies between zones, and less than would widen brackets beyond what a leader holds its writes for. */
+    private static final long CUT_OFF_NANOS = Duration.ofMillis(150).toNanos();
+
+    private static final long STALE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final ClockSamples clock = new ClockSamples();
-    private long probedNanos;
+    private volatile long probedNanos;
     private long roundTripNanos = Duration.ofSeconds(1).toNanos();
     private int probesSincePrompt;
+
+    private volatile long lagNanos;
+    private int probesSinceAnswer;
+    private int probesOutpaced;
+    private int readingsCutOff;
+    private long passedOverUntilNanos;
+
+    Link(long nowNanos) {
+        probedNanos = nowNanos;
+        passedOverUntilNanos = nowNanos;
+    }
 
     ClockSamples clock() {
         return clock;
@@ -26,7 +43,20 @@ final class Link {
         return roundTripNanos;
     }
 
+    /** Its last round trip, or its silence since if that is longer. Zero if it was not probed lately. For any thread. */
+    long lagNanos(long nowNanos) {
+        return isStale(nowNanos) ? 0 : lagNanos;
+    }
+
+    boolean isStale(long nowNanos) {
+        return nowNanos - probedNanos > STALE_NANOS;
+    }
+
     void probing(long nowNanos) {
+        if (isStale(nowNanos)) {
+            probesSinceAnswer = 0;
+        }
+        lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * Assembler.TICK.toNanos());
         probedNanos = nowNanos;
         probesSincePrompt = Math.min(probesSincePrompt + 1, LATE_PROBES);
     }
@@ -35,9 +65,36 @@ final class Link {
     void answered(long sentNanos, long receivedNanos, CutCalls.Reading reading, long siblingsBestNanos) {
         clock.add(sentNanos, receivedNanos, reading);
         roundTripNanos = receivedNanos - sentNanos;
-        if (roundTripNanos < PROMPT_NANOS + 4 * siblingsBestNanos) {
+        lagNanos = roundTripNanos;
+        probesSinceAnswer = 0;
+        if (keepsUpWith(siblingsBestNanos)) {
             probesSincePrompt = 0;
         }
+        readingsCutOff = reading.onwardNanos() > CUT_OFF_NANOS + 4 * roundTripNanos ? readingsCutOff + 1 : 0;
+        if (readingsCutOff >= LATE_PROBES / 2) {
+            passOver(receivedNanos);
+        }
+    }
+
+    /** Judges it by the best of those that could relay to the same branch, which may all be far slower than its siblings. */
+    void compareWithRivals(long bestLagNanos, long nowNanos) {
+        probesOutpaced = keepsUpWith(bestLagNanos) ? 0 : Math.min(probesOutpaced + 1, LATE_PROBES);
+        if (probesOutpaced == LATE_PROBES) {
+            passOver(nowNanos);
+        }
+    }
+
+    private boolean keepsUpWith(long bestNanos) {
+        return lagNanos < PROMPT_NANOS + 4 * bestNanos;
+    }
+
+    private void passOver(long nowNanos) {
+        passedOverUntilNanos = nowNanos + Peer.SETTLING.toNanos();
+    }
+
+    /** For how much longer it should not relay, since it was cut off from its branch or outpaced by a rival. */
+    long passedOverForNanos(long nowNanos) {
+        return Math.max(0, passedOverUntilNanos - nowNanos);
     }
 
     /** With a margin, so that children which fall silent together, or come back together, are not judged by each other. */
