@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
     private static final String SPLITTER = "splitter";
     private static final int MAX_HELLO_BYTES = 4096;
+    private static final long REASSURE_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
     private final String self;
     private final Services services;
@@ -29,6 +31,8 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
     private volatile String peer;
     private ChannelWriter channelWriter;
     private Strangers.Visit visit;
+    /** When a whole message last came, or the caller was last reassured. */
+    private long quietSinceNanos;
 
     Inbound(String self, Services services, Map<Rpc.Lane, EventLoopGroup> threads) {
         this.self = self;
@@ -44,6 +48,7 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        quietSinceNanos = System.nanoTime();
         Channel channel = context.channel();
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
@@ -53,6 +58,15 @@ final class Inbound extends SimpleChannelInboundHandler<ByteBuf> {
                 Optional.ofNullable(running.remove(id)).ifPresent(call -> call.cancel(false));
             case Frame.Ping ping -> channelWriter.send(ping.encode());
             default -> channel.close();
+        }
+    }
+
+    /** The caller's pings queue behind a long request, so it is told unasked that this is still arriving. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (peer != null && System.nanoTime() - quietSinceNanos > REASSURE_EVERY_NANOS) {
+            quietSinceNanos = System.nanoTime();
+            channelWriter.send(new Frame.Ping().encode());
         }
     }
 

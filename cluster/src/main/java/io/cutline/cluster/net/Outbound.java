@@ -144,7 +144,6 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
         awaitingWord = false;
-        silentChecks = 0;
         WireIn in = new WireIn(ByteBufUtil.getBytes(bytes));
         switch (Frame.read(in)) {
             case Frame.Welcome _ -> {
@@ -160,6 +159,12 @@ final class Outbound extends SimpleChannelInboundHandler<ByteBuf> {
             case Frame.Ping _ -> {}
             default -> close("it broke the protocol");
         }
+    }
+
+    /** A part of a long reply is a sign of life too. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        silentChecks = 0;
     }
 
     private void finish(long id, Consumer<Call<?>> outcome) {
