@@ -48,7 +48,8 @@ public enum Fault {
     SLOW_DISK,
     HUNG_DISK,
     ROTTING_FILES,
-    ADD_NODE;
+    ADD_NODE,
+    CUT_OFF_RELAY;
 
     private static final Duration SHORT = Duration.ofSeconds(8);
 
@@ -57,15 +58,15 @@ public enum Fault {
 
     /**
      * The others are dealt only by name. Two are newer than the recorded seeds, whose order of faults they would change. One needs
-     * files that take half a minute to appear, and one is never undone.
+     * files that take half a minute to appear, one is never undone, and one needs a large cluster.
      */
     public static List<Fault> usual() {
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE)));
+        return List.copyOf(EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE, CUT_OFF_RELAY)));
     }
 
     public Optional<Rig.Part> needs() {
         return switch (this) {
-            case PARTITION, DEAF, MUTE, DELAY, LOSS, BROKEN_LINK, STORM -> Optional.of(Rig.Part.LINKS);
+            case PARTITION, DEAF, MUTE, DELAY, LOSS, BROKEN_LINK, STORM, CUT_OFF_RELAY -> Optional.of(Rig.Part.LINKS);
             case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, ASSEMBLER_LINK, RECREATE_CUT_OFF, RECREATE_SPLIT ->
                 Optional.of(Rig.Part.LINKS);
             case CLOCK_STEP -> Optional.of(Rig.Part.WALL_CLOCKS);
@@ -75,14 +76,18 @@ public enum Fault {
         };
     }
 
-    /** Two nodes can be cut off from a majority only among five, and replicas need nodes to go to. */
+    /** Two nodes can be cut off from a majority only among five, replicas need nodes to go to, and up to 16 nothing is relayed. */
     public int fewestNodes() {
-        return this == RECREATE_SPLIT || this == CHANGE_REPLICAS ? 5 : 3;
+        return switch (this) {
+            case RECREATE_SPLIT, CHANGE_REPLICAS -> 5;
+            case CUT_OFF_RELAY -> 17;
+            default -> 3;
+        };
     }
 
     Duration length() {
         return switch (this) {
-            case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK -> LONG;
+            case SLOW, SLOW_ASSEMBLER, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK, CUT_OFF_RELAY -> LONG;
             case RECREATE_CUT_OFF, RECREATE_PAUSED, RECREATE_SPLIT -> LONG;
             case QUERY_FLOOD, WRITE_FLOOD, STALLED_CLIENTS, SLOW_DISK, HUNG_DISK -> LONG;
             default -> SHORT;
@@ -95,6 +100,7 @@ public enum Fault {
             case SLOW, HEAVY_LOSS, NARROW, STUTTER, ASSEMBLER_LINK, SLOW_DISK, HUNG_DISK ->
                 List.of(Roles.Aim.LEADER, Roles.Aim.ASSEMBLER);
             case SLOW_ASSEMBLER -> List.of(Roles.Aim.ASSEMBLER);
+            case CUT_OFF_RELAY -> List.of(Roles.Aim.RELAY);
             default -> List.of();
         };
     }

@@ -20,7 +20,9 @@ public record Roles(LocalCluster cluster) {
         ASSEMBLER,
         ANY_NODE,
         /** Of the nodes that do not assemble cuts, the one that leads the most shards. */
-        LEADER;
+        LEADER,
+        /** The last node by name. Above 16 nodes it relays cuts to a branch, and writes to its row. */
+        RELAY;
 
         static Aim byLot(RandomGenerator random) {
             List<Aim> drawn = List.of(SHARD_LEADER, METADATA_LEADER, ASSEMBLER, ANY_NODE);
@@ -41,6 +43,11 @@ public record Roles(LocalCluster cluster) {
             case ASSEMBLER -> cluster.holderOf("cut_assembler").orElse(any);
             case ANY_NODE -> any;
             case LEADER -> busiestLeaderBut(cluster.holderOf("cut_assembler").orElse(any));
+            case RELAY ->
+                IntStream.range(0, cluster.nodes().size())
+                        .boxed()
+                        .max(Comparator.comparing(node -> cluster.node(node).name()))
+                        .orElseThrow();
         };
     }
 

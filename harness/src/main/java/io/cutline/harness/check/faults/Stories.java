@@ -104,6 +104,7 @@ final class Stories {
             case HUNG_DISK -> () -> delaySyncs(victim, ChronoUnit.YEARS.getDuration());
             case ROTTING_FILES -> () -> rotFiles(victim);
             case ADD_NODE -> () -> addNode(victim);
+            case CUT_OFF_RELAY -> () -> leaveOnlyTheAssemblerTo(victim);
         };
         story.run();
     }
@@ -159,6 +160,15 @@ final class Stories {
         int assembler = roles.choose(Roles.Aim.ASSEMBLER, random);
         bothWays(
                 victim, List.of(victim == assembler ? roles.busiestLeaderBut(victim) : assembler), new Condition.Cut());
+    }
+
+    /** So the assembler still hears it promptly, and nobody below it does. */
+    private void leaveOnlyTheAssemblerTo(int victim) {
+        int assembler = new Roles(cluster).choose(Roles.Aim.ASSEMBLER, random);
+        bothWays(
+                victim,
+                others(victim).stream().filter(node -> node != assembler).toList(),
+                new Condition.Cut());
     }
 
     /** The two are a majority of some shard's copies, so they can go on without the rest. */
