@@ -224,6 +224,10 @@ public final class Peer {
         lagging = lags;
     }
 
+    synchronized boolean isLagging() {
+        return lagging;
+    }
+
     synchronized boolean isInUse() {
         return openRequests > 0 || (delay.nanos > 0 && clock.nanoTime() - delay.atNanos < PROBE_TIMEOUT.toNanos());
     }

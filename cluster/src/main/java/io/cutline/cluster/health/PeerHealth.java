@@ -87,7 +87,7 @@ public final class PeerHealth {
         /** The last that it told of, which outlasts a ping that fails. */
         Optional<Long> pausedNanos = Optional.empty();
 
-        boolean sharesAGroup;
+        boolean takesWrites;
         long watchedNanos;
         long pingedInTick;
 
@@ -165,13 +165,15 @@ public final class PeerHealth {
         }
     }
 
-    /** As {@link #watch}, and times the way that appends take to them as well. */
+    /** As {@link #watch}, and times the way that writes and appends take to it as well. */
+    public synchronized void watchWrites(String node) {
+        watch(node);
+        pinged(node).ifPresent(peer -> peer.takesWrites = true);
+    }
+
     public synchronized void watchVoters(Collection<String> voters) {
         pulse.startOnce();
-        for (String voter : voters) {
-            watch(voter);
-            pinged(voter).ifPresent(peer -> peer.sharesAGroup = true);
-        }
+        voters.forEach(this::watchWrites);
     }
 
     /**
@@ -264,6 +266,19 @@ public final class PeerHealth {
                                 spread(heir).keepsUpWith(spread(fellow)) && (stalls(heir) == 0 || stalls(fellow) > 0));
     }
 
+    /** Whether writes to the relay's peer queue there for long, though that peer answers its pings promptly. */
+    public synchronized boolean isBacklogged(String relay, String node) {
+        Spread backlog = lastPong(relay).backlogs().get(node);
+        return backlog != null && backlog.lagsBehind(opinion(relay, node));
+    }
+
+    /** Asks one node what it knows of another, once, and does not begin to ping it. */
+    CompletableFuture<Spread> askOpinion(String holder, String about) {
+        return transport
+                .call(holder, PING, new Ping(List.of(about)), TIMEOUT)
+                .thenApply(pong -> pong.opinions().get(about));
+    }
+
     /** The watched peers that lag behind the fastest. */
     synchronized List<String> laggards() {
         Spread best = fastest();
@@ -307,8 +322,11 @@ public final class PeerHealth {
         pinged(node).ifPresent(peer -> peer.trips.sent(scheduler.nanoTime()).failed());
     }
 
-    public synchronized boolean hasFailed(String node) {
-        return pinged(node).filter(peer -> peer.trips.hasFailed()).isPresent();
+    /** Whether it answers, keeps up with the other peers, and has had no trouble lately. */
+    public synchronized boolean isFitToRelay(String node) {
+        return pinged(node).filter(peer -> peer.trips.hasFailed()).isEmpty()
+                && !peer(node).isLagging()
+                && peer(node).hasBeenWellFor(Peer.SETTLING);
     }
 
     private Stream<String> others(Collection<String> voters, String but) {
@@ -372,11 +390,11 @@ public final class PeerHealth {
         backlogs.values().removeIf(spread -> spread.lowNanos() < BACKLOG_NANOS);
         Predicate<Pinged> urgent = peer -> !peer.questions.isEmpty()
                 || peer.trips.isInDoubt(now)
-                || (peer.sharesAGroup && (peer.writeTrips.isInDoubt(now) || disk.isSlow()));
+                || (peer.takesWrites && (peer.writeTrips.isInDoubt(now) || disk.isSlow()));
         return Stream.concat(
                         longestUnpinged(urgent, URGENT_PINGS_PER_TICK).stream(),
                         longestUnpinged(urgent.negate(), ROUTINE_PINGS_PER_TICK).stream())
-                .flatMap(peer -> peer.sharesAGroup
+                .flatMap(peer -> peer.takesWrites
                         ? Stream.of(preparePing(peer, now), prepareWritePing(peer, now))
                         : Stream.of(preparePing(peer, now)))
                 .toList();

@@ -12,8 +12,10 @@ import io.cutline.core.wire.Tag;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -22,8 +24,9 @@ import java.util.stream.IntStream;
  * Carries calls across the {@link Grid}, so that a node which calls hundreds of others sends a few messages, to its
  * neighbours. Calls that take the same hop at about the same time travel together, and each is answered by itself.
  *
- * <p>A call is delivered at most once, since no relay tries again. A relay that fails takes its calls with it, and is
- * avoided until it answers a ping. Used only on the scheduler's thread.
+ * <p>A call is delivered at most once, since no relay tries again. A relay that fails takes its calls with it. One that
+ * has failed lately, lags or has a backlog is avoided, and where no relay is left a call goes straight to its
+ * destination, with all the time that its caller gave it. Used only on the scheduler's thread.
  */
 public final class Relays {
     /** How long a call waits for others to travel with. */
@@ -31,8 +34,13 @@ public final class Relays {
 
     private static final Duration PATIENCE = Duration.ofMillis(1500);
 
+    /** A call this large gains nothing by company, and may take longer to send than a relay is waited for. */
+    private static final int MOST_RELAYED_BYTES = 1 << 20;
+
     /** Neighbours are always pinged. That also keeps the paths warm, as some networks are slow to find a cold one. */
     private static final Duration WATCH_EVERY = Duration.ofSeconds(1);
+
+    private static final Duration REVIEW_EVERY = Duration.ofMillis(250);
 
     /** {@code hops} is how many more relays it may pass: nodes with different lists could send it in circles. */
     record Parcel(String to, String rpc, byte[] request, long timeoutMillis, int hops) {}
@@ -49,7 +57,7 @@ public final class Relays {
 
     record Receipt(int place, Fate fate) {}
 
-    private record Waiting(Parcel parcel, CompletableFuture<Fate> fate) {}
+    private record Waiting(String hop, Parcel parcel, CompletableFuture<Fate> fate) {}
 
     private final Transport transport;
     private final Scheduler scheduler;
@@ -59,6 +67,7 @@ public final class Relays {
     private final Map<String, Rpc<?, ?>> rpcs = new HashMap<>();
     private final StreamingCall<Load, Receipt> carriage;
     private final Map<String, List<Waiting>> byHop = new HashMap<>();
+    private final Set<Waiting> underWay = new LinkedHashSet<>();
     private long gridVersion = -1;
     private Grid grid;
 
@@ -79,6 +88,7 @@ public final class Relays {
         carriage = new StreamingCall<>(
                 transport, scheduler, Rpc.of("relay.carry", Rpc.Lane.WRITE, Load.class, Receipt.class), this::pass);
         scheduler.repeat(WATCH_EVERY, () -> grid().neighbours(transport.self()).forEach(health::watch));
+        scheduler.repeat(REVIEW_EVERY, this::abandonBacklogged);
     }
 
     /** As {@link Transport#call}, but a relayed call cannot be cancelled, and any failure of it is a {@link NoReply}. */
@@ -86,7 +96,11 @@ public final class Relays {
         if (nextHop(node).equals(node)) {
             return transport.call(node, rpc, request, timeout);
         }
-        return send(new Parcel(node, rpc.name(), rpc.request().encode(request), timeout.toMillis(), grid.diameter()))
+        byte[] encoded = rpc.request().encode(request);
+        if (encoded.length > MOST_RELAYED_BYTES) {
+            return transport.call(node, rpc, request, timeout);
+        }
+        return send(new Parcel(node, rpc.name(), encoded, timeout.toMillis(), grid.diameter()))
                 .thenApply(fate -> switch (fate) {
                     case Answered(byte[] reply) -> rpc.reply().decode(reply);
                     case Lost(String reason) -> throw new NoReply(node, reason);
@@ -99,6 +113,7 @@ public final class Relays {
             return deliver(rpcs.get(parcel.rpc()), parcel);
         }
         Waiting waiting = new Waiting(
+                hop,
                 new Parcel(parcel.to(), parcel.rpc(), parcel.request(), parcel.timeoutMillis(), parcel.hops() - 1),
                 new CompletableFuture<>());
         if (!byHop.containsKey(hop)) {
@@ -106,11 +121,24 @@ public final class Relays {
             scheduler.schedule(GATHER, () -> dispatch(hop, byHop.remove(hop)));
         }
         byHop.get(hop).add(waiting);
-        return waiting.fate();
+        underWay.add(waiting);
+        return waiting.fate().whenComplete((_, _) -> underWay.remove(waiting));
+    }
+
+    /** A relay that is short of bandwidth still answers promptly, and would keep its calls until they time out. */
+    private void abandonBacklogged() {
+        for (Waiting call : List.copyOf(underWay)) {
+            if (health.isBacklogged(call.hop(), call.parcel().to())) {
+                call.fate().complete(new Lost("writes queue at node " + call.hop()));
+            }
+        }
     }
 
     private <Q, R> CompletableFuture<Fate> deliver(Rpc<Q, R> rpc, Parcel parcel) {
         Q request = rpc.request().decode(parcel.request());
+        if (rpc.lane() == Rpc.Lane.WRITE) {
+            health.watchWrites(parcel.to());
+        }
         return transport
                 .call(parcel.to(), rpc, request, Duration.ofMillis(parcel.timeoutMillis()))
                 .handleAsync(
@@ -148,7 +176,9 @@ public final class Relays {
         return grid().nextHop(
                         transport.self(),
                         destination,
-                        hop -> !health.hasFailed(hop) && catalog.state().isUp(hop));
+                        hop -> catalog.state().isUp(hop)
+                                && health.isFitToRelay(hop)
+                                && !health.isBacklogged(hop, destination));
     }
 
     private Grid grid() {
