@@ -13,10 +13,10 @@ The poll has a new field, which an older build skips. The planner still knows no
 
 **Not staged.**
 
-- Above 16 nodes, a broken link to the metadata's leader may not be gone round. [Bug 57](bug-57-way-round-forgotten.md) mended a part of that.
 - Never explained: [cuts of 5.3 to 7.4 s](fault-check.md) and [a wiped node that was still yellow after 4.5 minutes](recovery-under-load.md).
 
 **Mended.** [A streaming query on a paused node](bug-50-paused-streaming-query.md), [a lost request](bug-50-lost-request.md) and, in part, [overloaded replicas](bug-50-overloaded-replicas.md) have entries of their own.
 So has [an index out of bounds in a divided join](bug-50-divided-join.md), which is now traced.
+Above 16 nodes, a broken link to the metadata's leader [is gone round](bug-57-way-round-forgotten.md).
 
 The manual said that an index has at most 6 replicas, and that the number is fixed. It may have 63 beyond the first, and the number can be changed.

@@ -10,7 +10,7 @@ tells of a backlog in its answers to pings. The sender then gives up the calls t
 
 Those calls are [sent again](resending-writes.md) as after any lost answer, under the same id, so none is applied twice. A bulk's next writes to a group still wait for the last.
 
-**Test.** `BadRelayWriteTest`: its slow and narrow relays failed before. `ResendSimulationTest` still passes.
+**Test.** `BadRelayWriteTest`: its slow and narrow relays failed before. `ResendSimulationTest` still passes. The script says `ok`. Its first run did not get as far as the fault, as one bulk of 167 was refused before it.
 
 **Cost.** A relay pings those leaders twice as often. Where no relay is fit a call goes straight to its leader, so nodes have more peers in a fault,
 and always between sites that are over 80 ms apart.

@@ -10,4 +10,12 @@
 
 **Cost.** Each node with such a link pings the leader and the node in between for as long as it stays broken.
 
-**What is left.** The first way round is still looked for only when the lease runs low. In simulation, a leader that reaches just one of many fellows is slow to find that one, which was not touched.
+**A leader that reaches one of many fellows.** They were tried four at a time, and what had been ruled out was forgotten, so with 12 or 40 fellows cuts stopped for over 5 s.
+Above 16 nodes `Scouts` now asks each fellow once, every 2 s while no way is known, and the nearest is tried first. Those two cases of `FewLinksTest` failed before.
+
+**A false "no leader".** Health left out the nodes that a relay could not reach. Its parent now asks those that it has not heard of within 1 s. `StatusCollectorTest` failed before.
+A survey waits 1 s longer, for each level of relays, for a silent node that is still listed as up.
+
+**The link to the metadata's leader.** `BrokenLinkTest` breaks or slows one such link, or all but a voter's. No node loses its lease, and none did before these changes, nor in single runs with 300 and 800 simulated nodes.
+
+**What is left.** The first way round is still looked for only when the lease runs low, so the node may be listed as down once, for about 2 s.

@@ -79,7 +79,7 @@ The sweep of ten delays, 10 s at a leader and 10 s at the assembler, broke no pr
 
 - A group needs three voters for a takeover.
 - Raft's own messages take no detour. A follower that is cut off from its leader falls behind until the link heals, and health is yellow meanwhile.
-- Above 16 nodes, polls of the metadata go round a broken link only where the two nodes also share a group or a branch, since a thousand nodes cannot all ping its leader.
+- Above 16 nodes, polls of the metadata [go round a broken link](bug-57-way-round-forgotten.md) only once the lease runs low, since a thousand nodes cannot all ping its leader.
 - Pings cost a node up to 25 calls a second, twice that toward its fellow copies, and more while peers are slow. Among 1,000 simulated nodes the busiest went from 440 calls a second to 510. That has not been measured on real machines.
 
 ## A relay's return stopped cuts

@@ -26,7 +26,7 @@ class FewLinksTest {
 
     /** The leader shares groups with more nodes than are asked about it at one time. */
     @ParameterizedTest
-    @ValueSource(ints = {10, 16})
+    @ValueSource(ints = {10, 16, 17, 45})
     void andWhenALeaderReachesOneFollowerOnly(int nodes) {
         CutWorld world = busyWorld(nodes, new int[] {nodes - 5}, new int[] {nodes - 3});
         String leader = world.nodes.get(nodes - 3);

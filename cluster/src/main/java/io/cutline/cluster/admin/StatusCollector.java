@@ -7,15 +7,18 @@ import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.Scheduler;
 import io.cutline.core.rpc.Transport;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Asks many nodes about their replicas, through a tree. Where a relay fails, its parent asks those below it. */
+/** Asks many nodes about their replicas, through a tree. Where a relay fails, or does not reach some, its parent asks those. */
 public final class StatusCollector {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final Duration ASK_BESIDE_AFTER = Duration.ofSeconds(1);
 
     record Below(List<String> nodes) {}
 
@@ -47,11 +50,21 @@ public final class StatusCollector {
 
     private CompletableFuture<Void> askAll(List<String> nodes, Consumer<Reports> heard) {
         return CompletableFuture.allOf(Tree.DEFAULT.branches(nodes).stream()
-                .map(branch -> branch.below().isEmpty()
-                        ? askOne(branch.head(), heard)
-                        : relayed.call(branch.head(), new Below(branch.below()), PATIENCE, heard)
-                                .exceptionallyCompose(_ -> askAll(branch.below(), heard)))
+                .map(branch -> branch.below().isEmpty() ? askOne(branch.head(), heard) : askThrough(branch, heard))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** A relay takes seconds to give up on a node, so those that it is slow to hear from are asked beside it. */
+    private CompletableFuture<Void> askThrough(Tree.Branch branch, Consumer<Reports> heard) {
+        Set<String> unheard = new LinkedHashSet<>(branch.below());
+        CompletableFuture<Void> relay = relayed.call(branch.head(), new Below(branch.below()), PATIENCE, reports -> {
+                    unheard.removeAll(reports.byNode().keySet());
+                    heard.accept(reports);
+                })
+                .exceptionally(_ -> null);
+        CompletableFuture<Void> overdue = relay.copy();
+        scheduler.schedule(ASK_BESIDE_AFTER, () -> overdue.complete(null));
+        return CompletableFuture.allOf(relay, overdue.thenCompose(_ -> askAll(List.copyOf(unheard), heard)));
     }
 
     private CompletableFuture<Void> askOne(String node, Consumer<Reports> heard) {

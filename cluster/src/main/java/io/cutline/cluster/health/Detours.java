@@ -45,6 +45,7 @@ public final class Detours implements Transport {
 
     private final Transport direct;
     private final PeerHealth health;
+    private final Scouts scouts;
     private final Supplier<ClusterState> state;
     private final Map<Rpc.Lane, Rpc<Envelope, byte[]>> forwards = new EnumMap<>(Rpc.Lane.class);
     private final Map<String, Function<Envelope, CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
@@ -56,6 +57,7 @@ public final class Detours implements Transport {
         this.direct = direct;
         this.health = health;
         this.state = state;
+        scouts = new Scouts(scheduler, health);
         for (Rpc.Lane lane : Rpc.Lane.values()) {
             Rpc<Envelope, byte[]> forward = Rpc.of("detour." + lane, lane, Envelope.class, byte[].class);
             forwards.put(lane, forward);
@@ -175,25 +177,30 @@ public final class Detours implements Transport {
     /**
      * The nodes to ask about a way to this one. Those that share a group with it ping it already, and one of them reaches it
      * if it leads. One peer that is known to be prompt comes before them, as this node may be the one that is cut off. Any
-     * that turns out to be of no use makes room for the next.
+     * that turns out to be of no use makes room for the next. Of more fellows than are asked at one time, the nearest comes first.
      */
     private List<String> candidates(String node) {
         ClusterState now = state.get();
-        Stream<String> fellows = now.groups()
-                .map(GroupInfo::hosts)
-                .filter(hosts -> hosts.contains(node))
-                .flatMap(List::stream);
-        boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
-        Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
         // A node that has just started may need a way round to get its first state.
         boolean stateless = now.nodes().isEmpty();
-        Predicate<String> mayHelp = via -> !via.equals(node)
-                && !via.equals(self())
-                && (stateless || now.isUp(via))
-                && !health.isRuledOut(via, node);
+        Predicate<String> isThird = via -> !via.equals(node) && !via.equals(self()) && (stateless || now.isUp(via));
+        List<String> fellows = now.groups()
+                .map(GroupInfo::hosts)
+                .filter(hosts -> hosts.contains(node))
+                .flatMap(List::stream)
+                .distinct()
+                .filter(isThird)
+                .toList();
+        boolean small = now.nodes().size() <= Tree.DEFAULT.fanOut();
+        Stream<String> others = small ? now.nodes().keySet().stream() : Stream.of();
+        Stream<String> nearest = !small && fellows.size() >= MAX_CANDIDATES && now.isUp(node)
+                ? scouts.nearest(node, fellows).stream()
+                : Stream.of();
+        Predicate<String> mayHelp = isThird.and(via -> !health.isRuledOut(via, node));
         Stream<String> prompt =
                 health.muchFasterThan(node).stream().filter(mayHelp).limit(1);
-        return Stream.concat(prompt, Stream.concat(fellows, others))
+        return Stream.of(prompt, nearest, fellows.stream(), others)
+                .flatMap(Function.identity())
                 .distinct()
                 .filter(mayHelp)
                 .limit(small ? Long.MAX_VALUE : MAX_CANDIDATES)

@@ -61,7 +61,8 @@ public enum Fault {
      * files that take half a minute to appear, one is never undone, and one needs a large cluster.
      */
     public static List<Fault> usual() {
-        return List.copyOf(EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE, CUT_OFF_RELAY)));
+        return List.copyOf(
+                EnumSet.complementOf(EnumSet.of(SLOW_DISK, HUNG_DISK, ROTTING_FILES, ADD_NODE, CUT_OFF_RELAY)));
     }
 
     public Optional<Rig.Part> needs() {

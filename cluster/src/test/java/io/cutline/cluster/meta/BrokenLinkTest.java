@@ -1,0 +1,83 @@
+package io.cutline.cluster.meta;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.cluster.health.Detours;
+import io.cutline.cluster.health.PeerHealth;
+import io.cutline.cluster.relay.Grid;
+import io.cutline.cluster.relay.Tree;
+import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.NodeInfo;
+import io.cutline.simulation.ModelLog;
+import io.cutline.simulation.SimNode;
+import io.cutline.simulation.Simulation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In a large cluster most nodes do not ping the metadata's leader. A broken link to it must still cost none its lease. */
+class BrokenLinkTest {
+    private static final List<String> VOTERS = List.of("n000", "n001", "n002");
+    private static final GroupInfo METADATA = GroupInfo.unstarted(new UUID(0, 0), 0, 0, VOTERS);
+
+    private final Simulation sim = new Simulation(1);
+    private final ModelLog<byte[]> log = new ModelLog<>(sim, VOTERS);
+    private final Map<String, MetadataClient> clients = new TreeMap<>();
+
+    @TempDir
+    private Path folder;
+
+    private void start(String name, Grid grid) throws IOException {
+        SimNode node = sim.start(name);
+        PeerHealth health = new PeerHealth(node, node);
+        Detours detours = new Detours(
+                health.transport(), node, health, () -> clients.get(name).state());
+        node.repeat(Duration.ofSeconds(1), () -> grid.neighbours(name).forEach(health::watch));
+        if (VOTERS.contains(name)) {
+            new MetadataService(detours, new ModelHost(node, log), node, Duration.ofHours(1), sim.random())
+                    .open(Files.createDirectory(folder.resolve(name)), METADATA, _ -> {});
+        }
+        var info = new NodeInfo(name, name + ":9300", "", "", "", true, false);
+        var client = new MetadataClient(info, detours.withoutPings(), node, () -> Optional.of(METADATA));
+        clients.put(name, client);
+        client.listen(health::see);
+        client.start(_ -> true, () -> true, health::watch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"18,broken", "18,to", "18,from", "18,slow", "18,all but a voter", "60,all but a voter"})
+    void noNodeLosesItsLease(int count, String fault) throws IOException {
+        List<String> nodes =
+                IntStream.range(0, count).mapToObj("n%03d"::formatted).toList();
+        Grid grid = new Grid(nodes, Tree.DEFAULT);
+        for (String name : nodes) {
+            start(name, grid);
+        }
+        String leader = VOTERS.getFirst();
+        String victim = nodes.getLast();
+        log.elect(leader, VOTERS.get(1));
+        sim.run(Duration.ofSeconds(12));
+        switch (fault) {
+            case "broken" -> sim.network().isolate(leader, List.of(victim));
+            case "to" -> sim.network().block(victim, leader);
+            case "from" -> sim.network().block(leader, victim);
+            case "slow" -> sim.network().slowDown(leader, victim, Duration.ofSeconds(2));
+            default -> sim.network().isolate(leader, nodes.subList(2, count));
+        }
+        for (int step = 0; step < 150; step++) {
+            sim.run(Duration.ofMillis(100));
+            assertThat(clients.values()).allMatch(MetadataClient::holdsLease);
+        }
+        assertThat(nodes).allMatch(clients.get(leader).state()::isUp);
+    }
+}
