@@ -19,7 +19,7 @@ class UnwritableDiskTest {
     Path root;
 
     @Test
-    void itsReplicasAreRebuiltElsewhereButAnOnlyCopyStays() throws IOException {
+    void itsReplicasAreRebuiltElsewhereButAnOnlyCopyStaysUntilItIsDrained() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(root, 3).rebuildAfter(Duration.ofSeconds(4)).start(0, 1, 2, 3)) {
             eventually().until(() -> cluster.state().nodes().size() == 4);
@@ -46,6 +46,11 @@ class UnwritableDiskTest {
             cluster.assertNothingLost("safe");
             cluster.assertNothingLost("lone");
             assertThat(cluster.groups("lone")).contains(lone);
+
+            // Its log still has room, so an operator can get the only copy out.
+            cluster.admin().drain(sick, true).join();
+            eventually().until(() -> cluster.groups("lone").stream().noneMatch(group -> group.isOn(sick)));
+            cluster.assertNothingLost("lone");
         }
     }
 }

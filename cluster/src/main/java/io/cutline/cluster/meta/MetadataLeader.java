@@ -239,10 +239,13 @@ final class MetadataLeader {
         return Optional.of(new Command.ChangeGroups(changes));
     }
 
-    /** A node that cannot write is up for its clients, but down for the planner: it is given nothing, and counts in no majority. */
+    /**
+     * A node that cannot write is up for its clients, but down for the planner: it is given nothing, and counts in no majority. If an
+     * operator drains it, the groups that need it try to move all the same, since their logs may have room for that.
+     */
     private List<GroupChange> plan(ClusterState state, Set<String> gone) {
         Map<String, NodeInfo> nodes = new TreeMap<>(state.nodes());
-        gone.forEach(node -> nodes.put(node, nodes.get(node).asDown()));
+        nodes.replaceAll((name, node) -> gone.contains(name) && !node.draining() ? node.asDown() : node);
         List<GroupChange> changes = PlacementPlanner.plan(state.withNodes(nodes), gone, random);
         return state.awaitsSecondVoter()
                 ? changes.stream()
