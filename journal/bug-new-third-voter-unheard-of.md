@@ -8,10 +8,13 @@ It held a recovery election with the empty disk, and won. A replica that has jus
 **Fix.** A claim says whether its log names just two voters. A replica that has not been trusted since it started promises to such a claim only if it rests on all whom that replica would have asked itself.
 The one that promises decides, since it has just started and so has fresh metadata. Its refusal makes the claimant ask its own members in the next round.
 
-**Test.** `FormerVoterTest.aVoterThatMissedTheComingOfAThird…` failed on all of its ten seeds before.
+Those are the members, the move's target, and the newcomers of a move that was given up (`Roll`). Such a newcomer may have become a voter all the same, and is listed until a confirmed leader has found that it is none.
 
-**Cost.** One added field, which the older build skips. If one of two voters restarts while a third is being added and is down, the group now waits until that returns or the move is given up. The metadata cannot give up its own move.
-The same holds for the moment between a dead third's removal and its being recorded.
+**Test.** `FormerVoterTest.aVoterThatMissedTheComingOfAThird…`, for a move that is recorded, under way, given up, or begun before a removal was recorded. The first failed before the fix, and the last two until the attack below.
 
-**What is left.** A newcomer whose move was given up is not asked, though it may have become a voter. The same loss is then possible while it is down.
-`FormerVoterTest.expectedToFailANewcomerThatWasGivenUp…` shows the election in the model, where such a group looks like any pair. The fix left to try is to ask `GroupInfo.abandoned` too, at the price of waiting for a node that may be gone for good.
+**Cost.** One added field, which the older build skips. If one of two voters restarts while a third is being added and is down, the group now waits until that returns, or an operator accepts the loss.
+A given-up move stays listed only until the group's leader has undone it, so the restart has to come before that. The same holds for the moment between a dead third's removal and its being recorded.
+Each takes two faults, in a group of two voters, so promise 6 is not touched.
+
+**Attacked.** Someone who had not written the fix found it incomplete in two ways, and both are mended. It did not wait for a newcomer whose move was given up, and giving up is just what the planner does when a newcomer is down.
+Nor did it wait for one while the metadata still listed three members. `GivenUpMoveStory` now gives moves up at any step, under all the other faults. It does not find this bug by itself in 200 seeds. None of this was staged with real processes.

@@ -49,8 +49,8 @@ public interface RaftReplica extends LeaderLog, AutoCloseable {
         return true;
     }
 
-    /** The recorded members, and where they are moving. A replica that has just started holds no recovery election until it is told. */
-    void expectMembers(List<String> members, List<String> target);
+    /** A replica that has just started holds no recovery election until it is told. */
+    void expectMembers(Roll roll);
 
     /**
      * The nodes that get every committed entry whenever this replica leads, without being voters. Their replicas are opened

@@ -190,8 +190,8 @@ final class RatisReplica implements RaftReplica, LogView {
     }
 
     @Override
-    public void expectMembers(List<String> members, List<String> target) {
-        recoveryElection.expect(members, target);
+    public void expectMembers(Roll roll) {
+        recoveryElection.expect(roll);
     }
 
     @Override

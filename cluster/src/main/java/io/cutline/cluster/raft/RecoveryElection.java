@@ -15,8 +15,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Gets a group going when too few of its replicas are trusted to elect a leader: when it is new, or after a power cut.
@@ -77,10 +75,8 @@ final class RecoveryElection {
     private volatile List<String> outOfReach = List.of();
 
     /** Absent until the owner has named the members. No roll is called before then. */
-    private volatile Optional<List<String>> witnesses = Optional.empty();
+    private volatile Optional<Roll> roll = Optional.empty();
 
-    private volatile Optional<List<String>> members = Optional.empty();
-    private volatile Optional<List<String>> target = Optional.empty();
     private volatile boolean knowsVoters;
 
     /** For one round only, since a member that is gone for good must not hold up a group whose voters were forced. */
@@ -109,14 +105,8 @@ final class RecoveryElection {
         stopped = true;
     }
 
-    /** One of two members and a newcomer make a quorum of three, which the other member may never have heard of. */
-    void expect(List<String> members, List<String> target) {
-        this.members = Optional.of(members);
-        this.target = Optional.of(target);
-        witnesses = Optional.of(
-                members.size() > 2
-                        ? members
-                        : Stream.concat(members.stream(), target.stream()).toList());
+    void expect(Roll told) {
+        roll = Optional.of(told);
     }
 
     /** From now on, the log's own word on the voters is enough. */
@@ -133,20 +123,19 @@ final class RecoveryElection {
 
     /** Called in turn with the replica's other messages. */
     Answer answer(Claim claim) {
-        return knowsVoters || hasHeardEnough(claim)
+        return knowsVoters || roll.filter(told -> hasHeardEnough(claim, told)).isPresent()
                 ? new Answer(gate.promise(claim.term(), claim.last()), false)
                 : new Answer(Optional.empty(), true);
     }
 
-    private boolean hasHeardEnough(Claim claim) {
-        Predicate<List<String>> allHeard = claim.heard()::containsAll;
+    private boolean hasHeardEnough(Claim claim, Roll told) {
         // This replica may have added a third voter without the claimant, and then lost the disk that said so.
         if (claim.ofTwoVoters()) {
-            return witnesses.filter(allHeard).isPresent();
+            return claim.heard().containsAll(told.witnesses(true));
         }
-        return members.filter(allHeard.or(named -> named.contains(transport.self())))
-                        .isPresent()
-                || (log.wasEverTrusted() && target.filter(allHeard).isPresent());
+        return told.members().contains(transport.self())
+                || claim.heard().containsAll(told.members())
+                || (log.wasEverTrusted() && claim.heard().containsAll(told.target()));
     }
 
     private void tick() {
@@ -157,7 +146,7 @@ final class RecoveryElection {
             trustVoters();
         }
         Voters voters = log.voters();
-        boolean needed = witnesses.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
+        boolean needed = roll.isPresent() && log.leader().isEmpty() && voters.isEligible(transport.self());
         if (!needed) {
             outOfReach = List.of();
         }
@@ -175,7 +164,7 @@ final class RecoveryElection {
     private CompletableFuture<Boolean> call(Voters voters) {
         Set<String> asked = new LinkedHashSet<>(voters.all());
         if (membersWanted.getAndSet(false) || !knowsVoters) {
-            asked.addAll(witnesses.orElseThrow());
+            asked.addAll(roll.orElseThrow().witnesses(voters.all().size() == 2));
         }
         return Canvass.of(transport, group, List.copyOf(asked), rounds++)
                 .whenComplete((canvass, failure) -> outOfReach =

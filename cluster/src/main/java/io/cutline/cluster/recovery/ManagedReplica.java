@@ -5,6 +5,7 @@ import io.cutline.cluster.disk.ReplicaFolder.Mark;
 import io.cutline.cluster.raft.CommitMark;
 import io.cutline.cluster.raft.CorruptReplicaException;
 import io.cutline.cluster.raft.LostEntriesException;
+import io.cutline.cluster.raft.Roll;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.core.ErrorCode;
@@ -279,7 +280,7 @@ final class ManagedReplica {
             replica.throwIfFailed();
             listing.note(context.metadata().state());
             replica.sampleCommitIndex();
-            replica.raft().expectMembers(group.members(), group.target());
+            replica.raft().expectMembers(new Roll(group.members(), group.target(), group.abandoned()));
             replica.raft().expectLearners(group.learners().hosts());
             // It stays for as long as the log names no other voter, however long a newcomer takes to catch up.
             folder.set(Mark.ALONE, logIsAlone && group.members().equals(self));

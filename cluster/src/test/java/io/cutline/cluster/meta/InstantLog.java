@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.raft.Roll;
 import io.cutline.core.rpc.Scheduler;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,7 @@ final class InstantLog implements RaftHost, RaftReplica {
     }
 
     @Override
-    public void expectMembers(List<String> members, List<String> target) {}
+    public void expectMembers(Roll roll) {}
 
     @Override
     public CompletableFuture<Void> changeMembers(List<String> members) {

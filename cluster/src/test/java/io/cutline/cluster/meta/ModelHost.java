@@ -3,6 +3,7 @@ package io.cutline.cluster.meta;
 import io.cutline.cluster.raft.Machine;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.raft.Roll;
 import io.cutline.simulation.ModelLog;
 import io.cutline.simulation.SimNode;
 import java.nio.file.Path;
@@ -72,7 +73,7 @@ final class ModelHost implements RaftHost, RaftReplica {
     }
 
     @Override
-    public void expectMembers(List<String> members, List<String> target) {}
+    public void expectMembers(Roll roll) {}
 
     @Override
     public CompletableFuture<Void> changeMembers(List<String> members) {

@@ -19,7 +19,8 @@ class FormerVoterTest {
     private static final List<String> NOW = List.of("a", "b", "c");
     private static final List<String> PAIR = List.of("a", "b");
 
-    private record Owner(List<String> target, List<String> learners) implements ModelRaft.Owner {
+    private record Owner(List<String> target, List<String> abandoned, List<String> learners)
+            implements ModelRaft.Owner {
         @Override
         public void elected(long term) {}
 
@@ -36,8 +37,11 @@ class FormerVoterTest {
     }
 
     private static ModelRaft start(Simulation sim, String name, List<String> members, List<String> target, Disk disk) {
-        return new ModelRaft(
-                sim.start(name), disk, members, sim.random(), ModelRaft.Bug.NONE, new Owner(target, List.of()));
+        return start(sim, name, members, new Owner(target, List.of(), List.of()), disk);
+    }
+
+    private static ModelRaft start(Simulation sim, String name, List<String> members, Owner owner, Disk disk) {
+        return new ModelRaft(sim.start(name), disk, members, sim.random(), ModelRaft.Bug.NONE, owner);
     }
 
     static List<List<String>> targets() {
@@ -66,38 +70,42 @@ class FormerVoterTest {
         });
     }
 
+    static List<Roll> rollsThatNameAThird() {
+        return List.of(
+                new Roll(NOW, NOW),
+                new Roll(PAIR, NOW),
+                new Roll(PAIR, PAIR, List.of("c")),
+                new Roll(List.of("a", "b", "d"), NOW));
+    }
+
     /**
      * Of two voters, a was elected while adding c, committed with c alone, and lost its disk. Running all along, b has heard nothing
-     * of that, and c is slow to return.
+     * of that, and c is slow to return. The move may have been recorded or given up, or have begun before a removal was recorded.
      */
-    @Test
-    void aVoterThatMissedTheComingOfAThirdIsNotElectedByAnEmptyDisk() {
+    @ParameterizedTest
+    @MethodSource("rollsThatNameAThird")
+    void aVoterThatMissedTheComingOfAThirdIsNotElectedByAnEmptyDisk(Roll roll) {
+        Owner owner = new Owner(roll.target(), roll.abandoned(), List.of());
         Seeds.run(10, 100, seed -> {
             Simulation sim = new Simulation(seed);
             Disk kept = new Disk();
             ModelRaft behind = cutOffOneOfTwo(sim, kept);
+            if (seed % 2 == 0) {
+                behind.expectMembers(roll);
+            }
             Disk newcomers = kept.duplicate();
             newcomers.log.add(new ModelRaft.Entry(newcomers.term, 0, NOW, List.of()));
 
-            start(sim, "a", NOW);
+            start(sim, "a", roll.members(), owner, new Disk());
+            start(sim, "d", PAIR);
             sim.network().heal();
             assertThat(sim.runUntil(behind::leads, Duration.ofSeconds(30)))
                     .as("it leads")
                     .isFalse();
 
-            ModelRaft newcomer = start(sim, "c", NOW, newcomers);
+            ModelRaft newcomer = start(sim, "c", roll.members(), owner, newcomers);
             assertThat(sim.runUntil(newcomer::leads, Duration.ofSeconds(60))).isTrue();
         });
-    }
-
-    /** The same, but the move was given up while c was down, so neither the members nor the target name it. */
-    @Test
-    void expectedToFailANewcomerThatWasGivenUpIsNotWaitedFor() {
-        Simulation sim = new Simulation(1);
-        ModelRaft behind = cutOffOneOfTwo(sim, new Disk());
-        start(sim, "a", PAIR);
-        sim.network().heal();
-        assertThat(sim.runUntil(behind::leads, Duration.ofSeconds(30))).isTrue();
     }
 
     private static ModelRaft cutOffOneOfTwo(Simulation sim, Disk others) {

@@ -103,7 +103,7 @@ class HalfChangedTest {
             group.start("a", members);
             TestGroup.Node old = group.open("b", members);
             throughout().until(() -> group.currentLeader().isEmpty());
-            old.replica.expectMembers(members, List.of("a", "b", "c", "d"));
+            old.replica.expectMembers(new Roll(members, List.of("a", "b", "c", "d")));
             throughout().until(() -> group.currentLeader().isEmpty());
 
             group.stop("a");
@@ -125,7 +125,7 @@ class HalfChangedTest {
 
             for (String name : members) {
                 group.restore(name);
-                group.open(name, members).replica.expectMembers(members, THREE);
+                group.open(name, members).replica.expectMembers(new Roll(members, THREE));
             }
             throughout().until(() -> group.currentLeader().isEmpty());
 
@@ -166,7 +166,7 @@ class HalfChangedTest {
             group.stop("b", "d");
 
             for (String name : List.of("b", "d")) {
-                group.open(name, THREE).replica.expectMembers(THREE, target);
+                group.open(name, THREE).replica.expectMembers(new Roll(THREE, target));
             }
             group.assertWhole();
         }

@@ -75,6 +75,8 @@ final class ModelRaft implements LogView {
     interface Owner {
         List<String> target();
 
+        List<String> abandoned();
+
         List<String> learners();
 
         void elected(long term);
@@ -181,7 +183,11 @@ final class ModelRaft implements LogView {
     }
 
     void expectMembers(List<String> members) {
-        recoveryElection.expect(members, owner.target());
+        expectMembers(new Roll(members, owner.target(), owner.abandoned()));
+    }
+
+    void expectMembers(Roll roll) {
+        recoveryElection.expect(roll);
     }
 
     boolean leads() {

@@ -35,6 +35,11 @@ class RecoverySimulationTest {
     }
 
     @Test
+    void nothingCommittedIsLostAndTheGroupRecoversWhenMovesAreGivenUp() {
+        Seeds.run(100, 500, seed -> assertThat(new GivenUpMoveStory(seed).run()).isEmpty());
+    }
+
+    @Test
     void threeFaultsWhileTwoVotersAddAThirdLeaveALeader() {
         Seeds.run(20, 200, seed -> assertThat(new HalfAddedStory(seed).run()).isEmpty());
     }

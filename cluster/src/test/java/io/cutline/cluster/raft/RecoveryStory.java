@@ -26,6 +26,7 @@ class RecoveryStory implements ModelRaft.Owner {
 
     List<String> members;
     List<String> target;
+    List<String> abandoned = List.of();
     final List<String> learners = new ArrayList<>();
     final Map<String, Disk> disks = new TreeMap<>();
     final Map<String, Disk> backups = new TreeMap<>();
@@ -193,6 +194,11 @@ class RecoveryStory implements ModelRaft.Owner {
     @Override
     public List<String> target() {
         return target;
+    }
+
+    @Override
+    public List<String> abandoned() {
+        return abandoned;
     }
 
     @Override

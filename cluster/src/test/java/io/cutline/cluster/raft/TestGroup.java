@@ -159,7 +159,7 @@ final class TestGroup implements AutoCloseable {
 
     /** The replica goes by its log's word on who the voters are. */
     void start(String name, List<String> members) throws IOException {
-        open(name, members).replica.expectMembers(List.of(), List.of());
+        open(name, members).replica.expectMembers(new Roll(List.of(), List.of()));
     }
 
     /** The replica has yet to be told whom to expect. */
@@ -170,7 +170,7 @@ final class TestGroup implements AutoCloseable {
     /** Starts another node of this name, on an empty disk. The first runs on, and is the caller's to stop. */
     Node replace(String name) throws IOException {
         Node node = open(name, root.resolve(name + ".new"), founders);
-        node.replica.expectMembers(List.of(), List.of());
+        node.replica.expectMembers(new Roll(List.of(), List.of()));
         return node;
     }
 
