@@ -34,3 +34,4 @@ That is what Ratis would write first if it were elected there, and safe for the 
 **Attacked.** Someone who had not written the fix went through `PlainVote` with forced, removed, refilled and learning voters, on paper, and found no way to a second leader. In one run on real Ratis, a leader that two forced voters had left behind, with the longer log, did not get back in.
 A move beside a replaced node did give one, through [the fix of bug 2](bug-02-woken-predecessor.md). The planted `STOPPED_VOTER_COUNTED` now brings the old voting with it, and still tests its own rule:
 it stuck 6 of 700 seeds, and the old voting alone none.
+The stand-in for the half-adding entry was checked later: without it, `HalfAddedStory` fails on all of its 20 seeds, and it ends in the same checks as the seed that it replaces.

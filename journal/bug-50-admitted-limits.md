@@ -9,6 +9,9 @@ Writes went on. Placement rebuilt the replicas of a node that is down, and this 
 So its replicas move in the usual way, the metadata's too, and only where the other voters are a majority. An only replica stays. `UnwritableDiskTest` fails without that, and the script now says `ok`.
 The poll has a new field, which an older build skips. The planner still knows nothing of free space, so a node that the moves have emptied is given replicas again. A replica that fails on a disk that passes the probe is not moved.
 
+**Attacked.** Someone who had not written the fix found that it stopped a drain. An only replica on such a node no longer moved, though its log had room and the operator's page says to drain a full node.
+A node that is being drained now counts as up. `UnwritableDiskTest` failed without that. Where all disks are full nothing is planned, as no node takes a replica; that was only read.
+
 **A replica that can answer but not call blocked an election,** if the third was down. [That is fixed](bug-50-candidate-that-cannot-call.md).
 
 **Not staged.**

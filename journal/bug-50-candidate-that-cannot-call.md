@@ -15,3 +15,6 @@ Recovery elections do not use it. A node that [was replaced under its name](bug-
 **Cost.** Two small calls for each peer in an election, shared by the node's groups. There are three new calls, and with a node of the older build the group waits as before.
 
 **Left.** Only Raft's own calls go this way. The barred node still cannot send its clients' writes to the other, nor poll it for the metadata, and two voters that have both restarted still wait for the link.
+
+**Attacked.** Someone who had not written the fix had a woken predecessor collect its successor's calls, on real Ratis, beside a voter that could reach nobody else. The mailbox was in use, and the two neither committed nor confirmed anything,
+whichever node had led. Nothing was lost. Lost packets were not tried.
