@@ -25,7 +25,7 @@ The winner may be at one end of the link. It then leads with the third voter, an
 
 **Cost.** Beside a broken link a round takes a second longer. While a voter is down and its group has no leader, each round makes one more call. There are two new calls and one added field, which a node of the older build does not serve and skips.
 
-**Left.** A group of two voters still needs the link between them, so an index with one replica may still not open. Promises 5 to 7 assume three.
+**Left.** A group of two voters still needs the link between them, so an index with one replica may still not open (`RecoverySimulationTest.expectedToFailTwoVoters…`). Promises 5 to 7 assume three.
 
 **Attacked.** Someone who had not written the fix restarted two voters on real Ratis, of which one took a woken predecessor for the third and the other could not call the third at all. A leader was elected, and nothing was lost.
 A predecessor's promise counts as that of an old disk, by either way. `HEAD` of an index gives 503 for about a second while it is being created, where it gave 404. The simulations passed with all the seeds that CI runs.

@@ -17,4 +17,4 @@ A given-up move stays listed only until the group's leader has undone it, so the
 Each takes two faults, in a group of two voters, so promise 6 is not touched.
 
 **Attacked.** Someone who had not written the fix found it incomplete in two ways, and both are mended. It did not wait for a newcomer whose move was given up, and giving up is just what the planner does when a newcomer is down.
-Nor did it wait for one while the metadata still listed three members. `GivenUpMoveStory` now gives moves up at any step, under all the other faults. It does not find this bug by itself in 200 seeds. None of this was staged with real processes.
+Nor did it wait for one while the metadata still listed three members. `GivenUpMoveStory` now gives moves up at any step, under all the other faults. It passed 4,000 seeds, but 200 did not find this bug without the fix. None of this was staged with real processes.

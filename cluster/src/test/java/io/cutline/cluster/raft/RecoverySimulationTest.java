@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cutline.cluster.raft.ModelRaft.Bug;
 import io.cutline.simulation.Seeds;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -47,6 +48,17 @@ class RecoverySimulationTest {
     @Test
     void oneBrokenLinkStopsNoRecoveryElection() {
         Seeds.run(300, 1000, seed -> assertThat(new BrokenLinkStory(seed).run()).isEmpty());
+    }
+
+    /** What is left of bug 39: only another voter passes calls on, and a learner does not. */
+    @Test
+    void expectedToFailTwoVotersAtTheEndsOfABrokenLinkElectNobody() {
+        RecoveryStory story = new RecoveryStory(0, Bug.NONE, 2).withLearners(1);
+        story.names.forEach(name -> story.disks.put(name, new Disk()));
+        story.names.forEach(story::start);
+        story.sim.network().isolate("a", List.of("b"));
+        story.sim.run(Duration.ofMinutes(1));
+        assertThat(story.committed).isEmpty();
     }
 
     @Test
