@@ -68,6 +68,9 @@ public final class PeerHealth {
     private static final Rpc<Rpc.Empty, Rpc.Empty> WRITE_PING =
             Rpc.of("peer.writePing", Rpc.Lane.WRITE, Rpc.Empty.class, Rpc.Empty.class);
 
+    private static final Rpc<String, Rpc.Empty> BLAME =
+            Rpc.of("peer.blame", Rpc.Lane.CONTROL, String.class, Rpc.Empty.class);
+
     /** Far more than a burst of bulks causes on a sound link. */
     private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -117,6 +120,10 @@ public final class PeerHealth {
         transport.serve(Peer.PROBE, (_, empty) -> CompletableFuture.completedFuture(empty));
         transport.serve(PING, (_, ping) -> CompletableFuture.completedFuture(answer(ping)));
         transport.serve(WRITE_PING, (_, empty) -> CompletableFuture.completedFuture(empty));
+        transport.serve(BLAME, (_, leader) -> {
+            putOnProbation(leader);
+            return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+        });
         scheduler.repeat(TICK, this::tick);
     }
 
@@ -235,9 +242,14 @@ public final class PeerHealth {
 
     /**
      * For a follower that takes the lead from this node. It may lag only because it leads, and look well as soon as it does
-     * not. So it has settled only when a whole probation has passed.
+     * not. So it has settled only when a whole probation has passed, here and for the other voters.
      */
-    public void blame(String leader) {
+    public void blame(String leader, Collection<String> voters) {
+        putOnProbation(leader);
+        others(voters, leader).forEach(fellow -> transport.call(fellow, BLAME, leader, TIMEOUT));
+    }
+
+    private void putOnProbation(String leader) {
         peer(leader).unwellFor(Peer.PROBATION.minus(Peer.SETTLING));
     }
 

@@ -24,8 +24,6 @@ final class Takeover {
     private final Supplier<RatisRun> run;
     private CompletableFuture<?> attempt = CompletableFuture.completedFuture(null);
 
-    private Optional<String> lastLeader = Optional.empty();
-
     /** Writes that would fill any node's link give each leader a backlog in turn, and must not keep the lead going round. */
     private long heedBacklogFromNanos = System.nanoTime();
 
@@ -45,11 +43,6 @@ final class Takeover {
         health.watchVoters(voters);
         long term = ratis.term();
         Optional<String> leader = ratis.leader().filter(node -> !node.equals(self()));
-        if (ratis.leader().isPresent()) {
-            lastLeader = leader;
-        } else {
-            lastLeader.ifPresent(deposed -> blameIfItLags(deposed, voters));
-        }
         if (leader.isEmpty() || !attempt.isDone()) {
             return;
         }
@@ -73,15 +66,6 @@ final class Takeover {
         }
     }
 
-    /** A fellow that stood may lose after all, to an append that was on its way. Whoever wins then must not hand the lead back. */
-    private void blameIfItLags(String deposed, List<String> voters) {
-        boolean isAlive = health.peer(deposed).nanosSinceHeard()
-                < wiring.settings().heartbeat().multipliedBy(2).toNanos();
-        if (isAlive && !health.alliesAgainst(deposed, voters).isEmpty()) {
-            health.blame(deposed);
-        }
-    }
-
     private List<String> alliesAgainst(String leader, List<String> voters) {
         List<String> allies = health.alliesAgainst(leader, voters);
         return allies.isEmpty() && System.nanoTime() - heedBacklogFromNanos >= 0
@@ -99,11 +83,14 @@ final class Takeover {
                         .allMatch(ally -> ally.trusted()
                                 && ally.term() == term
                                 && ally.logPosition().last().compareTo(ratis.last()) <= 0);
-        if (wouldWin
-                && inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4))
-                && ratis.standInPlaceOf(leader)) {
+        if (!wouldWin
+                || !inbox.hasHeardLeaderWithin(wiring.settings().heartbeat().multipliedBy(4))) {
+            return;
+        }
+        // An append that is on its way can still lose it the election. Whoever wins must not hand the lead back.
+        health.blame(leader, ratis.voters().all());
+        if (ratis.standInPlaceOf(leader)) {
             LOG.info("Taking the lead of group {} from {}, which lags", wiring.group(), leader);
-            health.blame(leader);
             heedBacklogFromNanos = System.nanoTime() + Peer.PROBATION.toNanos();
         }
     }

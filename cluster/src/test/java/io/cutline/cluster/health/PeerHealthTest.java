@@ -92,7 +92,7 @@ class PeerHealthTest {
 
     @Test
     void aLeaderThatWasReplacedForLaggingGetsNoLeadForAWholeProbation() {
-        health.blame("b");
+        health.blame("b", VOTERS);
         sim.run(Peer.PROBATION.minus(MOMENT));
         assertThat(health.isFitToLead("b", VOTERS)).isFalse();
         sim.run(MOMENT.multipliedBy(2));

@@ -51,6 +51,26 @@ class TakeoverTest {
     }
 
     @Test
+    void ifItLosesTheElectionTheWinnerDoesNotTrustTheOldLeaderEither() throws IOException {
+        try (TestGroup group = new TestGroup(root, PATIENT, "a", "b", "c")) {
+            group.leader("a");
+            group.assertWhole();
+            long term = group.node("b").term();
+            // So only b can stand in the leader's place, and only c can win.
+            group.failCalls("c", RecoveryElection.REPORT);
+            group.failCalls("a", Calls.VOTE);
+            group.failCalls("b", Calls.VOTE);
+            group.slowDown("a", Duration.ofMillis(700), Rpc.Lane.WRITE);
+            eventually().until(() -> group.node("b").term() > term);
+            group.mendCalls("c");
+            eventually().until(() -> group.leader().self().equals("c"));
+            group.heal();
+            throughout().until(() -> !group.node("c").health.isFitToLead("a", VOTERS));
+            group.assertWhole();
+        }
+    }
+
+    @Test
     void aFollowerThatAloneIsSlowLeavesTheLeaderBeAndIsNotHandedTheLead() throws IOException {
         try (TestGroup group = new TestGroup(root, "a", "b", "c");
                 Stalls stalls = new Stalls(root)) {

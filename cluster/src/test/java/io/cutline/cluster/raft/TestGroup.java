@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.cutline.cluster.health.PeerHealth;
 import io.cutline.cluster.net.NettyTransport;
 import io.cutline.core.CutlineException;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.core.rpc.Transport;
@@ -52,6 +53,7 @@ final class TestGroup implements AutoCloseable {
     private final Map<String, Node> nodes = new ConcurrentHashMap<>();
     private final Set<List<String>> cutLinks = ConcurrentHashMap.newKeySet();
     private final Set<List<String>> barredCalls = ConcurrentHashMap.newKeySet();
+    private final Map<String, Rpc<?, ?>> failingCalls = new ConcurrentHashMap<>();
     private final Map<Sender, Duration> delays = new ConcurrentHashMap<>();
     private final List<String> acknowledged = new CopyOnWriteArrayList<>();
     private final AtomicInteger attempts = new AtomicInteger();
@@ -84,7 +86,9 @@ final class TestGroup implements AutoCloseable {
         /** A cut link loses requests one way and replies the other, in silence. */
         @Override
         public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, Duration timeout) {
-
+            if (rpc.equals(failingCalls.get(self()))) {
+                return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("the test fails ", rpc.name()));
+            }
             if (request instanceof Calls.Append append) {
                 beforeAppendTo.accept(
                         node,
@@ -220,6 +224,15 @@ final class TestGroup implements AutoCloseable {
         barredCalls.add(List.of(from, to));
     }
 
+    /** That node's calls of this one kind fail at once. */
+    void failCalls(String from, Rpc<?, ?> rpc) {
+        failingCalls.put(from, rpc);
+    }
+
+    void mendCalls(String from) {
+        failingCalls.remove(from);
+    }
+
     void isolate(String name) {
         for (String other : nodes.keySet()) {
             if (!other.equals(name)) {
@@ -251,6 +264,7 @@ final class TestGroup implements AutoCloseable {
     void heal() {
         mendLinks();
         barredCalls.clear();
+        failingCalls.clear();
         delays.clear();
     }
 
