@@ -20,8 +20,7 @@ On real processes and busy cores the script's seven spells gave cuts of at most 
 A first version of the rule gave 1.0 to 4.9 s in eleven spells of 10 to 60% loss. Seed 22 was begun on a later version, and ended unjudged after four faults, as its cores were too few. In it one follower took eight leads from sound nodes,
 most likely on the word of the lossy one. That is why the fellow's link must be prompt, which `StallsTest` guards.
 
-`TakeoverTest` failed once meanwhile: the new leader found the old one fit to lead. It seems that the follower which stood had lost, and the other won the election that followed. A follower now also puts a deposed leader on probation if that
-is still heard and still lags. No test stages this.
+`TakeoverTest` failed once meanwhile, for [a reason of its own](bug-new-lost-takeover.md).
 
 **Cost.** Each node that shares a group calls itself 20 times a second. The reply to a ping has two more fields, which older nodes skip; beside those only the old rule holds. Where every link loses packets, chance now and then
 singles out a leader: in simulation, with 0.1 to 5% loss everywhere, four groups changed leaders 3 to 24 times in ten minutes. The allowance for usual stalls has been doubled since, and `LossyNodeTest` bounds that.

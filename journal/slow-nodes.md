@@ -42,7 +42,7 @@ peer's did. A ping that is still out counts with its age, so delay, loss, stutte
 A node that loses packets seldom lags for two peers at once, and has [a rule of its own](bug-42-lossy-node.md).
 
 The test is relative, so a cluster that is overloaded or spread over distant sites replaces nobody. The balancing of leaders hands nothing to a node whose pings do not keep up
-with the third copy's, nor for 30 s to one that it took a lead from. The relays' own pings and list of suspects are gone, as this does their job.
+with the third copy's, nor for 30 s to one that it or a fellow voter took a lead from. The relays' own pings and list of suspects are gone, as this does their job.
 
 **The hold is capped** at 200 ms plus five of the group's own round trips. A fixed cap would stop all cuts of busy indices where every link is long. The
 group's own round trip is something that its writes wait for anyway. The cap is above the 80 ms at which an assembler is replaced, so no delay falls between the two. It [rises where brackets stay wide](bug-46-distant-sites.md).
