@@ -1,6 +1,7 @@
 package io.cutline.cluster.meta;
 
 import io.cutline.cluster.placement.PlacementPlanner;
+import io.cutline.cluster.placement.StalledIndices;
 import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.Deletion;
 import io.cutline.cluster.state.GroupChange;
@@ -52,6 +53,7 @@ final class MetadataLeader {
     private final RandomGenerator random;
     private final Heartbeats heartbeats;
     private final Grants grants;
+    private final StalledIndices stalledIndices;
     private final StateHistory stateHistory = new StateHistory();
     private final List<Held> polls = new ArrayList<>();
     private final List<Held> spreads = new ArrayList<>();
@@ -76,6 +78,7 @@ final class MetadataLeader {
         refilledNanos = lastTickNanos;
         heartbeats = new Heartbeats(lastTickNanos);
         grants = new Grants(lastTickNanos);
+        stalledIndices = new StalledIndices(replica.state(), random);
         confirmAtNanos = lastTickNanos;
     }
 
@@ -225,18 +228,26 @@ final class MetadataLeader {
         if (finished.isPresent()) {
             return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
+        List<GroupChange> replacements = stalledIndices.replacements(state, now);
+        if (!replacements.isEmpty()) {
+            return Optional.of(announced(replacements));
+        }
         PlanInput input = new PlanInput(state.version(), heartbeats.goneFor(rebuildAfter, state, now));
         List<GroupChange> changes = input.equals(needsNoPlan) ? List.of() : plan(state, input.gone());
         if (changes.isEmpty()) {
             needsNoPlan = input;
             return Optional.empty();
         }
+        return Optional.of(announced(changes));
+    }
+
+    private static Command announced(List<GroupChange> changes) {
         changes.forEach(change -> LOG.info(
                 "Group {} on {} should be on {}",
                 change.from().id(),
                 change.from().readers(),
                 change.to().planned()));
-        return Optional.of(new Command.ChangeGroups(changes));
+        return new Command.ChangeGroups(changes);
     }
 
     /**

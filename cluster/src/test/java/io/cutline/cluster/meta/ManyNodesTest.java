@@ -53,18 +53,11 @@ class ManyNodesTest {
     void theyJoinAndFollowChangesAtLittleCostAndASlowOneChangesNothing() {
         assertThat(clients).allMatch(client -> client.joined().isDone());
         // The model log cannot change its voters, so that move stays under way.
-        List<GroupInfo> groups = InitialPlacement.groups(state(), new IndexSettings(480, 2, 1), sim.random());
-        submit(new Command.CreateIndex(
-                new IndexInfo("i", new UUID(0, 2), 0, false, new IndexSettings(480, 2, 1), Mapping.EMPTY, groups)));
-        sim.run(Duration.ofSeconds(2));
+        List<GroupInfo> groups = createIndex();
 
         long calls = leader.calls();
         long bytes = leader.repliedBytes();
-        for (GroupInfo group : groups) {
-            submit(new Command.ChangeGroups(List.of(new GroupChange(group, group.settledOn(group.target())))));
-            sim.run(Duration.ofMillis(4));
-        }
-        sim.run(Duration.ofSeconds(2));
+        start(groups);
         System.out.printf(
                 "opening 480 groups: %d calls, %d KB%n",
                 leader.calls() - calls, (leader.repliedBytes() - bytes) / 1000);
@@ -85,6 +78,37 @@ class ManyNodesTest {
         System.out.printf("one node down: %d KB%n", (leader.repliedBytes() - bytes) / 1000);
         assertThat(clients.getLast().state().isUp("n8")).isFalse();
         assertThat(leader.repliedBytes() - bytes).isLessThan(NODES * 500);
+    }
+
+    /** Such a node answers no roll call in time, but is heard far more often than it takes to be listed as down. */
+    @Test
+    void aFewSlowNodesDoNotKeepAnIndexFromOpening() {
+        List<String> slow = List.of("n7", "n70", "n700");
+        slow.forEach(node -> sim.network().slowDown(node, Duration.ofSeconds(1)));
+        createIndex();
+        for (int look = 0; look < 10 && !state().requireIndex("i").open(); look++) {
+            start(state().dataGroups()
+                    .filter(group -> !group.started() && slow.stream().noneMatch(group::isOn))
+                    .toList());
+        }
+        assertThat(slow).allMatch(state()::isUp);
+        assertThat(state().requireIndex("i").open()).isTrue();
+    }
+
+    private List<GroupInfo> createIndex() {
+        IndexSettings settings = new IndexSettings(480, 2, 1);
+        List<GroupInfo> groups = InitialPlacement.groups(state(), settings, sim.random());
+        submit(new Command.CreateIndex(new IndexInfo("i", new UUID(0, 2), 0, false, settings, Mapping.EMPTY, groups)));
+        sim.run(Duration.ofSeconds(2));
+        return groups;
+    }
+
+    private void start(List<GroupInfo> groups) {
+        for (GroupInfo group : groups) {
+            submit(new Command.ChangeGroups(List.of(new GroupChange(group, group.settledOn(group.target())))));
+            sim.run(Duration.ofMillis(4));
+        }
+        sim.run(Duration.ofSeconds(2));
     }
 
     private void submit(Command command) {
