@@ -16,3 +16,6 @@ Those calls are [sent again](resending-writes.md) as after any lost answer, unde
 and always between sites that are over 80 ms apart.
 
 **What is left.** A narrow relay is tried again once its backlog has drained, or 5 s after it timed out, and then holds up some writes again, for under 5 s in simulation.
+
+**Attacked.** Someone who had not written the fix ran `ResendSimulationTest`'s story for 100 seeds with relays that were also slow by up to 3 s, or held writes back as long and delivered them after they were given up. None was applied twice or got a wrong number,
+and where no replica restarted all got through. Order within a bulk was not tried. Then one sender flooded a leader whose link was narrow, steadily and in bursts of 3 s of its capacity. No write failed, but up to 45% more copies arrived than were written, since abandoned calls still use the link.

@@ -14,3 +14,5 @@ never arrived. Now any bytes from the peer count, and a node that is receiving a
 **Cost.** A node that sends large writes has their leaders as peers, and encodes each once more than it needs to. Older nodes ignore the unasked pings.
 
 **What is left.** A small write on a very narrow link is sent up to once for each relay that it could take, before it goes straight.
+
+**Attacked.** Someone who had not written the fix tried the unasked pings under TLS, at 3 KB a second. A request and a reply of 14 s each arrived, and a link that was cut in the middle of a message was closed after 4 s.

@@ -18,4 +18,6 @@ A survey waits 1 s longer, for each level of relays, for a silent node that is s
 
 **The link to the metadata's leader.** `BrokenLinkTest` breaks or slows one such link, or all but a voter's. No node loses its lease, and none did before these changes, nor in single runs with 300 and 800 simulated nodes.
 
-**What is left.** The first way round is still looked for only when the lease runs low, so the node may be listed as down once, for about 2 s.
+**Attacked.** The first way round is looked for only when the lease runs low, so the node was still listed as down once. Someone who had not written the fix made `BrokenLinkTest` look for that throughout, and four of its six cases failed.
+Now a node whose polls have failed for 1 s has a voter pass word of it to the leader, at most once a second. That renews its heartbeat and nothing else: it earns no lease. Only a voter that has just answered in good time is asked,
+so a node that is slow to all is listed as before. There are two new calls, which an older node does not serve. The merge of `PeerHealth` and `Detours` with other work was read, and no fault was found.

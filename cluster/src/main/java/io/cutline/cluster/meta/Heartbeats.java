@@ -47,6 +47,14 @@ final class Heartbeats {
         beats.put(poll.node().name(), new Beat(poll.node(), poll.held().version(), poll.unwritableMillis(), nowNanos));
     }
 
+    /** It may have been long on its way, so it only renews what the node last said itself. */
+    void heardOf(NodeInfo node, long nowNanos) {
+        Beat last = beats.get(node.name());
+        if (last != null && last.node().transport().equals(node.transport())) {
+            beats.put(node.name(), new Beat(last.node(), last.version(), last.unwritableMillis(), nowNanos));
+        }
+    }
+
     /** The nodes that the state lacks, or is wrong about, as they should be. */
     List<NodeInfo> corrections(ClusterState state, long nowNanos) {
         long downNanos = MembershipTimeouts.of(state).down().toNanos();

@@ -35,6 +35,9 @@ final class MetadataCalls {
     /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
     record Answer(StateUpdate stateUpdate, long leaseMillis) {}
 
+    /** That a node is alive, though its polls of this leader fail. It earns no lease. */
+    record Word(String leader, NodeInfo node) {}
+
     sealed interface StateUpdate {}
 
     @Tag(0)
@@ -62,6 +65,14 @@ final class MetadataCalls {
 
     /** Answered when every responsive node has this version. */
     static final Rpc<Long, Rpc.Empty> SPREAD = Rpc.of("meta.spread", Rpc.Lane.CONTROL, Long.class, Rpc.Empty.class);
+
+    static final Rpc<Word, Rpc.Empty> WORD = Rpc.of("meta.word", Rpc.Lane.CONTROL, Word.class, Rpc.Empty.class);
+
+    /** The one call that any node answers, by passing it on as {@link #WORD}. */
+    static final Rpc<Word, Rpc.Empty> PASS_WORD_ON =
+            Rpc.of("meta.passWordOn", Rpc.Lane.CONTROL, Word.class, Rpc.Empty.class);
+
+    static final Duration WORD_TIMEOUT = Duration.ofSeconds(1);
 
     private MetadataCalls() {}
 }

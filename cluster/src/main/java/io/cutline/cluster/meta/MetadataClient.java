@@ -65,6 +65,11 @@ public final class MetadataClient implements Catalog {
     private Optional<String> silent = Optional.empty();
 
     private CompletableFuture<?> pollOfSilent = CompletableFuture.completedFuture(null);
+
+    /** The last node to have answered a poll, and when it was last sent one that it answered, or word by way of another. */
+    private Optional<String> lastLeader = Optional.empty();
+
+    private long toldNanos;
     private long joinedNanos;
     private int nextCandidate;
     private int misses;
@@ -248,8 +253,12 @@ public final class MetadataClient implements Catalog {
                     leader = failure == null ? Optional.of(node) : leader.filter(other -> !other.equals(node));
                     if (failure == null) {
                         silent = Optional.empty();
+                        lastLeader = leader;
+                        toldNanos = askedNanos;
                     } else if (base.state().version() > 0 && hasTimedOut(askedNanos)) {
                         silent = Optional.of(node);
+                    } else if (joined.isDone() && hasTimedOut(toldNanos)) {
+                        sendWordThrough(node);
                     }
                     // After a miss, go on from the node that missed: coming straight back to it may cost
                     // another timeout.
@@ -260,6 +269,20 @@ public final class MetadataClient implements Catalog {
                             failure == null && nameRefusals == 0 ? Duration.ZERO : retryPause(candidates), this::poll);
                 },
                 scheduler);
+    }
+
+    /**
+     * A way round a broken link takes longer to find than the leader waits before it lists this node as down. Only for a voter that
+     * has just turned a poll away in good time, since a node that is slow to all is better listed.
+     */
+    private void sendWordThrough(String voter) {
+        lastLeader
+                .filter(last -> !last.equals(voter) && !voter.equals(self.name()))
+                .ifPresent(last -> {
+                    toldNanos = scheduler.nanoTime();
+                    var word = new MetadataCalls.Word(last, self);
+                    transport.call(voter, MetadataCalls.PASS_WORD_ON, word, MetadataCalls.WORD_TIMEOUT);
+                });
     }
 
     private boolean hasTimedOut(long askedNanos) {

@@ -115,6 +115,11 @@ final class MetadataLeader {
         return held.released().thenApply(_ -> answerTo(poll, now));
     }
 
+    CompletableFuture<Rpc.Empty> hearOf(MetadataCalls.Word word) {
+        heartbeats.heardOf(word.node(), scheduler.nanoTime());
+        return CompletableFuture.completedFuture(Rpc.Empty.INSTANCE);
+    }
+
     private MetadataCalls.Answer answerTo(MetadataCalls.Poll poll, long askedNanos) {
         ClusterState state = replica.state();
         // A replica that leads alone from an old disk is its own quorum, but it is behind its callers.

@@ -41,6 +41,10 @@ public final class MetadataService implements MetadataBlob {
         serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
+        serve(transport, MetadataCalls.WORD, MetadataLeader::hearOf);
+        transport.serve(
+                MetadataCalls.PASS_WORD_ON,
+                (_, word) -> transport.call(word.leader(), MetadataCalls.WORD, word, MetadataCalls.WORD_TIMEOUT));
         scheduler.repeat(MetadataLeader.TICK, this::tick);
     }
 

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** In a large cluster most nodes do not ping the metadata's leader. A broken link to it must still cost none its lease. */
+/** In a large cluster most nodes do not ping the metadata's leader. A broken link to it must still cost none its lease, or have it listed as down. */
 class BrokenLinkTest {
     private static final List<String> VOTERS = List.of("n000", "n001", "n002");
     private static final GroupInfo METADATA = GroupInfo.unstarted(new UUID(0, 0), 0, 0, VOTERS);
@@ -56,7 +56,7 @@ class BrokenLinkTest {
 
     @ParameterizedTest
     @CsvSource({"18,broken", "18,to", "18,from", "18,slow", "18,all but a voter", "60,all but a voter"})
-    void noNodeLosesItsLease(int count, String fault) throws IOException {
+    void noNodeLosesItsLeaseOrIsListedAsDown(int count, String fault) throws IOException {
         List<String> nodes =
                 IntStream.range(0, count).mapToObj("n%03d"::formatted).toList();
         Grid grid = new Grid(nodes, Tree.DEFAULT);
@@ -77,7 +77,7 @@ class BrokenLinkTest {
         for (int step = 0; step < 150; step++) {
             sim.run(Duration.ofMillis(100));
             assertThat(clients.values()).allMatch(MetadataClient::holdsLease);
+            assertThat(nodes).allMatch(clients.get(leader).state()::isUp);
         }
-        assertThat(nodes).allMatch(clients.get(leader).state()::isUp);
     }
 }
