@@ -17,15 +17,18 @@ type to be refused, if the old one is then taken. It demands the same rows as be
 it takes effect, through a call that an older build does not serve.
 
 **Fields that an older build gave two types.** A column's value [follows from the source](late-fields.md), and what a shard has stored is only a faster way to it. So a shard now notes as what type it parsed each field, and reads the sources when it is asked
-for another, or when an older build's log replaces its mapping. An older build's commit names no types. If the metadata has ever had a loss accepted, such a commit's word counts for nothing, and all its rows are read from their sources.
-Three tests of `RetypedFieldTest` failed without that. We also ran the script on f5f98ea, which gave its wrong rows, and then started this build on those folders, which gave the right ones.
+for another, or when an older build's log replaces its mapping. An older build's commit names no types, and nothing in it tells whether the metadata once forgot a field, which two old disks can make it do with no accepted loss.
+So a shard that opens such a commit parses every source, and compares each stored value with it (`StoredValues`). It believes a field only from after the last row that differs, and commits that at once.
+`RetypedFieldTest` has these cases. Its `noValueThatAnOlderBuild…` had been an expected failure, which asserted the wrong rows. We also ran the script on f5f98ea, which gave its wrong rows, and then started this build on those folders twice, which gave the right ones.
 
-That costs speed in those clusters, as for a field that was mapped late, until the documents are written again or restored. A commit's history has one more word for each field, which an older build skips.
+That costs time once, at a replica's first start on this build. One node with a million documents of six fields, on three busy cores, was green after 20 s, against 9 to 10 s before and at its next start. Queries then read stored values as before.
+Only rows up to one that was really wrong are read from their sources, as for a field that was mapped late. A commit's history has one more word for each field. An older build skips it, and f5f98ea opened that node's folder again.
 
-**What is left.** If two old disks made an older build's metadata forget the field, no accepted loss tells of it, and the values that it stored are believed (`RetypedFieldTest.expectedToFail…`). Believing none would mend that too, but would have
-every upgraded cluster parse all its sources for each column. `backup` and `restore` should mend such an index, as they copy the sources; that was not run. A forgotten field still refuses documents that do not fit it, though the mapping does not show it.
+**What is left.** A forgotten field still refuses documents that do not fit it, though the mapping does not show it. If it is missing from the mapping at that first start, and is added again later, the older rows are read from their sources.
 
 **Attacked.** Old disks make the metadata forget a field with no accepted loss, and it could then be added with another type. Every change of a mapping now asks the groups first
 (`RecoveryTest.aFieldThatOldDisks…`). So it needs a leader of this build in each of the index's groups, and without one changes nothing.
 
 A further attack added a field to an index with three copies during each of five pauses, kills and restarts of one node. The slowest took 3.2 s.
+
+The check of stored values replaced a first fix, which distrusted an older build's commits only after an accepted loss. Nobody but its author has attacked the check.

@@ -1,5 +1,6 @@
 package io.cutline.shard;
 
+import io.cutline.core.data.Mapping;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.UUID;
@@ -9,11 +10,11 @@ import java.util.function.Consumer;
 public interface ShardStore extends AutoCloseable {
     /**
      * @param group is the same for shards that a node holds, and is asked to scan, together
-     * @param retyped whether an older build may have given a field a second type, as it could once the metadata had forgotten the first
+     * @param mapping the fields that scans will ask for, as far as is known. What an older build stored is checked for these
      */
-    record Settings(UUID index, int group, int shard, int maxTermsCount, boolean retyped) {
+    record Settings(UUID index, int group, int shard, int maxTermsCount, Mapping mapping) {
         public Settings(UUID index, int group, int shard, int maxTermsCount) {
-            this(index, group, shard, maxTermsCount, false);
+            this(index, group, shard, maxTermsCount, Mapping.EMPTY);
         }
     }
 

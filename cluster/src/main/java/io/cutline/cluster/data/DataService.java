@@ -98,10 +98,10 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             throws IOException {
         Consumer<Throwable> failed = cause -> onFailure.accept(asReplicaFailure(cause));
         IndexSettings settings = index.settings();
-        boolean rescued = catalog.state().metadata().rescue().number() > 0;
         GroupFiles.Opener opener = (shardFolder, shard) -> store.open(
                 shardFolder,
-                new ShardStore.Settings(index.uuid(), group.firstShard(), shard, settings.maxTermsCount(), rescued),
+                new ShardStore.Settings(
+                        index.uuid(), group.firstShard(), shard, settings.maxTermsCount(), index.mapping()),
                 failed::accept);
         Timeline timeline = new Timeline(holds);
         GroupMachine machine = new GroupMachine(folder, group, opener, timeline, memory);

@@ -6,13 +6,13 @@ import io.cutline.core.wire.Codec;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * For each field, the sequence number from which a shard's rows were parsed for it, and as what. Earlier rows have the field
@@ -21,34 +21,43 @@ import java.util.stream.Collectors;
  */
 public final class MappingHistory {
     private static final Codec<Column> COLUMN = Codec.of(Column.class);
+    private static final int WORDS_PER_FIELD = 3;
 
-    /** @param as empty in the commit of an older build, which did not say */
-    private record Parsed(long fromSeqNo, Optional<Column> as) {
+    private record Parsed(long fromSeqNo, Column as) {
         boolean serves(Column column) {
-            return as.isEmpty() || holds(as.get(), column);
+            return holds(as, column);
         }
     }
 
     private volatile Map<String, Parsed> fields;
     private Mapping mapping = Mapping.EMPTY;
 
-    /**
-     * @param encoded from {@link #encode}
-     * @param retyped whether an older build may have parsed one field as two types, so that its word counts for nothing
-     */
-    public MappingHistory(String encoded, boolean retyped) {
-        fields = encoded.lines()
-                .map(line -> line.split(" ", -1))
-                .filter(words -> words.length > 2 || !retyped)
+    /** @param encoded from {@link #encode}. What an older build wrote {@link #lacksTypes}, and counts for nothing */
+    public MappingHistory(String encoded) {
+        fields = lines(encoded)
+                .filter(words -> words.length == WORDS_PER_FIELD)
                 .collect(Collectors.toMap(
                         words -> URLDecoder.decode(words[0], StandardCharsets.UTF_8),
                         words -> new Parsed(
                                 Long.parseLong(words[1]),
-                                Arrays.stream(words)
-                                        .skip(2)
-                                        .findFirst()
-                                        .map(word -> COLUMN.decode(
-                                                Base64.getDecoder().decode(word))))));
+                                COLUMN.decode(Base64.getDecoder().decode(words[2])))));
+    }
+
+    /** @param fromSeqNos by position in the mapping */
+    public MappingHistory(Mapping parsedAs, long[] fromSeqNos) {
+        fields = IntStream.range(0, fromSeqNos.length)
+                .mapToObj(at ->
+                        new Parsed(fromSeqNos[at], parsedAs.fields().get(at).column()))
+                .collect(Collectors.toMap(parsed -> parsed.as().name(), parsed -> parsed));
+    }
+
+    /** An older build noted none, and could parse one field as two types once the metadata had forgotten the first. */
+    public static boolean lacksTypes(String encoded) {
+        return lines(encoded).anyMatch(words -> words.length < WORDS_PER_FIELD);
+    }
+
+    private static Stream<String[]> lines(String encoded) {
+        return encoded.lines().map(line -> line.split(" ", -1));
     }
 
     /** Rows are parsed by this mapping from {@code seqNo} on. Only under the shard's write lock, before any of them is added. */
@@ -59,7 +68,7 @@ public final class MappingHistory {
         for (Mapping.Field field : next.fields()) {
             Parsed known = kept.get(field.name());
             long from = known != null && known.serves(field.column()) ? known.fromSeqNo() : seqNo;
-            changed.put(field.name(), new Parsed(from, Optional.of(field.column())));
+            changed.put(field.name(), new Parsed(from, field.column()));
         }
         fields = changed;
         mapping = next;
@@ -80,12 +89,12 @@ public final class MappingHistory {
     public String encode(long maxSeqNo) {
         return fields.entrySet().stream()
                 .filter(field -> field.getValue().fromSeqNo() <= maxSeqNo)
-                .map(field -> URLEncoder.encode(field.getKey(), StandardCharsets.UTF_8) + " "
-                        + field.getValue().fromSeqNo()
-                        + field.getValue()
-                                .as()
-                                .map(column -> " " + Base64.getEncoder().encodeToString(COLUMN.encode(column)))
-                                .orElse(""))
+                .map(field -> String.join(
+                        " ",
+                        URLEncoder.encode(field.getKey(), StandardCharsets.UTF_8),
+                        Long.toString(field.getValue().fromSeqNo()),
+                        Base64.getEncoder()
+                                .encodeToString(COLUMN.encode(field.getValue().as()))))
                 .collect(Collectors.joining("\n"));
     }
 }

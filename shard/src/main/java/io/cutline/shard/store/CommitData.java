@@ -36,6 +36,10 @@ record CommitData(
                 data.getOrDefault("mapping_history", ""));
     }
 
+    CommitData withMappingHistory(String history) {
+        return new CommitData(progress, floorSeqNo, sideTableFloor, sideTable, warmSet, history);
+    }
+
     Set<Map.Entry<String, String>> entries() {
         return Map.of(
                         "log_index",

@@ -11,6 +11,7 @@ import io.cutline.shard.part.MappingHistory;
 import io.cutline.shard.part.Memtable;
 import io.cutline.shard.part.Segment;
 import io.cutline.shard.part.SegmentLayout;
+import io.cutline.shard.part.StoredValues;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,15 +67,25 @@ final class SegmentWriter implements Closeable {
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
         openedAt = exists ? CommitData.from(files.verifyNewest().getUserData()) : CommitData.EMPTY;
-        history = new MappingHistory(openedAt.mappingHistory(), settings.retyped());
+        boolean older = MappingHistory.lacksTypes(openedAt.mappingHistory());
+        history = older ? historyFromSources() : new MappingHistory(openedAt.mappingHistory());
         writer = new IndexWriter(files, config());
-        if (!exists) {
+        if (!exists || older) {
             try {
-                commit(() -> CommitData.EMPTY);
+                commit(() -> openedAt.withMappingHistory(
+                        history.encode(openedAt.progress().maxSeqNo())));
             } catch (IOException e) {
                 IOUtils.closeWhileHandlingException(writer);
                 throw e;
             }
+        }
+    }
+
+    /** Slow, so what it finds is committed at once. */
+    private MappingHistory historyFromSources() throws IOException {
+        try (DirectoryReader stored = DirectoryReader.open(files)) {
+            return new MappingHistory(
+                    settings.mapping(), StoredValues.rightFrom(stored, settings.mapping(), mergeTurns));
         }
     }
 

@@ -18,9 +18,12 @@ import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Once the metadata had forgotten a field, an older build let it be added again with another type. */
 class RetypedFieldTest {
+    private static final String HISTORY = "mapping_history";
     private static final Mapping.Field N_AS_DOUBLE = new Mapping.Field("n", FieldType.DOUBLE);
     private static final Mapping REPLACED = new Mapping(List.of(
             N_AS_DOUBLE, new Mapping.Field("key", FieldType.KEYWORD), new Mapping.Field("more", FieldType.LONG)));
@@ -54,21 +57,41 @@ class RetypedFieldTest {
     }
 
     @Test
-    void afterAnAcceptedLossNoValueThatAnOlderBuildStoredIsBelieved() throws IOException {
-        try (OneShard one = openWhatAnOlderBuildLeft(true)) {
+    void noValueThatAnOlderBuildStoredAsAnotherTypeIsBelieved() throws IOException {
+        leaveAsAnOlderBuildWould();
+        try (OneShard one = openFor(REPLACED)) {
+            assertThat(values(one, N_AS_DOUBLE)).containsExactly(100.0, 200.0);
+            writeUnderReplacedMapping(one);
             assertThat(values(one, N_AS_DOUBLE)).containsExactly(100.0, 200.0);
         }
     }
 
-    /** What is left of bug 11: two old disks made the metadata forget the field, and nothing records that. */
     @Test
-    void expectedToFailWithoutAnAcceptedLossItIs() throws IOException {
-        try (OneShard one = openWhatAnOlderBuildLeft(false)) {
-            assertThat(values(one, N_AS_DOUBLE)).containsExactly(Double.longBitsToDouble(100), 200.0);
+    void whatAnOlderBuildStoredIsCheckedOnceAndBelievedFromWhereItIsRight() throws IOException {
+        leaveAsAnOlderBuildWould();
+        openFor(REPLACED).close();
+        openFor(Mapping.EMPTY).close();
+
+        try (Directory files = FSDirectory.open(folder)) {
+            String history = SegmentInfos.readLatestCommit(files).getUserData().get(HISTORY);
+            assertThat(history.lines().map(line -> line.substring(0, line.lastIndexOf(' '))))
+                    .containsExactlyInAnyOrder("n 1", "key 0", "more 0");
         }
     }
 
-    private OneShard openWhatAnOlderBuildLeft(boolean retyped) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"LONG, 100, 200", "INTEGER, 100, 200", "KEYWORD, ,", "TEXT, ,"})
+    void norIsOneBelievedOfWhichTheMetadataHasAThirdTypeOrNone(FieldType type, Long first, Long second)
+            throws IOException {
+        leaveAsAnOlderBuildWould();
+        Mapping.Field field = new Mapping.Field("n", type);
+        try (OneShard one = openFor(new Mapping(List.of(field)))) {
+            assertThat(values(one, field)).containsExactly(first, second);
+            assertThat(values(one, REPLACED.fields().get(1))).containsExactly("k100", "k200");
+        }
+    }
+
+    private void leaveAsAnOlderBuildWould() throws IOException {
         try (OneShard one = new OneShard(folder, OneShard.ROOMY)) {
             one.put(100, 101);
             one.settle(1);
@@ -79,12 +102,15 @@ class RetypedFieldTest {
         try (Directory files = FSDirectory.open(folder)) {
             SegmentInfos commit = SegmentInfos.readLatestCommit(files);
             Map<String, String> data = new HashMap<>(commit.getUserData());
-            data.put("mapping_history", "key 0\nn 0\nmore 1");
+            data.put(HISTORY, "key 0\nn 0\nmore 1");
             commit.setUserData(data, true);
             commit.commit(files);
         }
+    }
+
+    private OneShard openFor(Mapping mapping) throws IOException {
         return new OneShard(
-                folder, OneShard.ROOMY, new ShardStore.Settings(OneShard.INDEX, 0, 0, OneShard.MAX_TERMS, retyped));
+                folder, OneShard.ROOMY, new ShardStore.Settings(OneShard.INDEX, 0, 0, OneShard.MAX_TERMS, mapping));
     }
 
     private static void writeUnderReplacedMapping(OneShard one) throws IOException {
