@@ -29,3 +29,7 @@ be told apart (`OnlyVoterTest.expectedToFailASoleSeed…`). A node learns that i
 - A cluster that had [shrunk to one voter](bug-34-metadata-loses-its-majority.md), and still listed the drained node, admitted newcomers with one seed. It no longer does (`OnlyVoterTest.aSoleSeedThatHasShrunk…`, which failed before).
 - Where the bug is still open, the seed deleted the only copy of what it had acknowledged, once it had been refilled. A replica that its group has outgrown is now moved to `forgotten/`, with a warning,
   whether or not it took writes. That costs its room until an operator deletes it. An index that the seed created meanwhile, or a group that has left that node, can still be deleted.
+
+The refusal was attacked later, on real processes. A single node, one that grew, and one that shrank from three by the manual's steps all started. The seed of a two-node cluster of f5f98ea was refused, as it should be.
+But a survivor that was killed just after `accept-metadata-loss` could start neither way. Its metadata was already moving back to the dead nodes, so as its own only seed it refused, and with their addresses an only voter waits for them.
+A node that may be the only voter is now spared (`DiscoveryTest.anOnlyVoterThatWasAbout…`, which failed before). So a seed that an older build left halfway through growing is refused only at its next start.

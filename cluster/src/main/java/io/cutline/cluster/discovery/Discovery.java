@@ -120,11 +120,9 @@ public final class Discovery implements AutoCloseable {
      * found another when told to, and what it acknowledged would be lost.
      */
     private boolean mustStayAlone() {
-        return !hasOtherSeed && roster.filter(this::isAloneIn).isPresent();
-    }
-
-    private boolean isAloneIn(Roster known) {
-        return known.group().hosts().equals(List.of(self.name()));
+        return !hasOtherSeed
+                && roster.filter(known -> known.group().hosts().equals(List.of(self.name())))
+                        .isPresent();
     }
 
     /** {@code leader} gives the metadata's leader, while this node is in touch with it. */
@@ -257,9 +255,14 @@ public final class Discovery implements AutoCloseable {
         }
     }
 
-    /** An older build let a sole seed grow. Only more seeds make it safe to start later on a disk from its time alone. */
+    /**
+     * An older build let a sole seed grow. Only more seeds make it safe to start later on a disk from its time alone. One that may be
+     * the only voter is spared, since it would wait for each of those seeds, and they may be gone for good.
+     */
     private Optional<String> needOfSeeds(DiscoveryRound round) {
-        return roster.filter(known -> !hasOtherSeed && round.everySeedAnswered() && !isAloneIn(known))
+        return roster.filter(known -> !hasOtherSeed
+                        && round.everySeedAnswered()
+                        && !known.group().mayBeAloneOn(self.name()))
                 .map(known -> Stream.concat(Stream.of(self.transport()), known.addresses().values().stream())
                         .distinct()
                         .collect(Collectors.joining(",")))

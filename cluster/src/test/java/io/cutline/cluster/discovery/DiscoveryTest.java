@@ -111,6 +111,19 @@ class DiscoveryTest {
         assertThat(a.reaches(moved)).isTrue();
     }
 
+    /** As just after an accepted loss. With them among its seeds it would wait for them, and they may be gone for good. */
+    @Test
+    void anOnlyVoterThatWasAboutToAddOthersStartsAsItsOwnOnlySeed() throws IOException {
+        Node a = new Node("a");
+        a.folder.writeRoster(new Roster(1, group("a").movingTo(List.of("a", "b", "c")), Map.of()));
+        a.discovery = new Discovery(a.info(), List.of(a.address()), false, a.transport, a.folder);
+        a.discovery.start(Optional::empty);
+        await().atMost(PATIENCE)
+                .until(() -> a.discovery.roster().isPresent()
+                        || a.discovery.refused().isDone());
+        assertThat(a.discovery.refused()).isNotDone();
+    }
+
     @Test
     void aSecondProcessOfANameIsReachedOnlyWhileTheListedOneIsSilent() throws IOException {
         Node a = new Node("a").remembering("a", "b");
