@@ -34,3 +34,7 @@ admitted keeps its node marked. Each node's record has one more field, which old
 
 **What is left.** If every voter of a group has said that it has closed, the deletion ends, since there is nobody left to wait for. Predecessors that are a quorum by themselves, as an only voter is, can then still take writes. That is
 [bug 2's rest](bug-02-woken-predecessor.md). A replacement at its predecessor's address is taken for a restart.
+
+**Attacked.** Someone who had not written the fix restarted four real nodes at new addresses. The first deletion took 10.7 s, and the next ones a second. Nothing went to `forgotten/`. But a deletion that began within a node's 10.5 s
+kept that node marked, although its groups had admitted it. With another node dead, that deletion and the next got 503 until the dead one was back. A node now remembers that it was admitted
+(`DeletionTest.oneThatAllItsGroupsHaveAdmitted…`, which failed before). Changes to users were only read, and not run.

@@ -90,15 +90,7 @@ class DeletionTest {
     @Execution(CONCURRENT)
     void aReplacementThatNoGroupHasAdmittedDoesNotSpeakForItsPredecessor() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
-            cluster.awaitGreen();
-            cluster.createIndex("a", 4, 2);
-            cluster.awaitGreen();
-            int away = number(cluster.groups("a").stream()
-                    .filter(group -> group.isOn("n3"))
-                    .flatMap(group -> group.members().stream())
-                    .filter(node -> !node.equals("n3"))
-                    .findFirst()
-                    .orElseThrow());
+            int away = createIndexAndPickAPeerOfN3(cluster);
             cluster.crash(away, 3);
             assertThat(cluster.startAs(4, "n3", cluster.disk(4)).joined()).succeedsWithin(TestCluster.PATIENCE);
 
@@ -110,6 +102,38 @@ class DeletionTest {
             eventually().until(() -> !replacement.catalog().state().isSupplanting("n3"));
             assertThat(replacement.catalog().state().deletions()).isEmpty();
         }
+    }
+
+    /** It is still listed as supplanting, for its predecessor's lease, when the deletion closes its replicas. */
+    @Test
+    @Execution(CONCURRENT)
+    void oneThatAllItsGroupsHaveAdmittedDoes() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).start(0, 1, 2, 3)) {
+            int away = createIndexAndPickAPeerOfN3(cluster);
+            cluster.crash(3);
+            assertThat(cluster.startAs(4, "n3", cluster.disk(4)).joined()).succeedsWithin(TestCluster.PATIENCE);
+            cluster.awaitGreen();
+            cluster.crash(away);
+
+            cluster.admin().deleteIndex("a");
+            eventually()
+                    .until(
+                            cluster::state,
+                            state -> state.indices().isEmpty()
+                                    && state.deletions().isEmpty());
+        }
+    }
+
+    private static int createIndexAndPickAPeerOfN3(TestCluster cluster) {
+        cluster.awaitGreen();
+        cluster.createIndex("a", 4, 2);
+        String leader = cluster.awaitGreen().metadataLeader().orElseThrow();
+        return number(cluster.groups("a").stream()
+                .filter(group -> group.isOn("n3"))
+                .flatMap(group -> group.members().stream())
+                .filter(node -> !node.equals("n3") && !node.equals(leader))
+                .findFirst()
+                .orElseThrow());
     }
 
     @Test

@@ -55,6 +55,7 @@ public final class ReplicaManager implements AutoCloseable {
     private final ThreadScheduler reconciler = new ThreadScheduler("replica manager");
     private final ThreadScheduler scrubber = new ThreadScheduler("scrubber");
     private volatile Duties.Known applied = new Duties.Known(Map.of(), false, Set.of());
+    private volatile boolean admitted;
     private boolean closed;
 
     public ReplicaManager(
@@ -81,6 +82,7 @@ public final class ReplicaManager implements AutoCloseable {
             return;
         }
         Duties.Known known = duties.now();
+        admitted = admitted || allAreAdmitted(applied);
         replicas.values().removeIf(ManagedReplica::hasEnded);
         known.replicas().forEach((group, assignment) -> replica(group).assign(assignment));
         if (known.complete()) {
@@ -104,11 +106,15 @@ public final class ReplicaManager implements AutoCloseable {
     }
 
     /**
-     * Whether each replica that this node should hold has been admitted by its group, since the node started. Never waits.
-     * One that is closed for a deletion may not have been.
+     * Whether, at some time since the node started, all the replicas that it should hold had been admitted by their groups. No
+     * predecessor has a seat from then on. Never waits.
      */
     public boolean isAdmitted() {
-        Duties.Known known = applied;
+        return admitted;
+    }
+
+    /** One that is closed for a deletion may not have been. */
+    private boolean allAreAdmitted(Duties.Known known) {
         return known.complete()
                 && known.deleted().isEmpty()
                 && known.replicas().keySet().stream()
