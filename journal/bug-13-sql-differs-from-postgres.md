@@ -43,3 +43,7 @@ comparing, and there may be more of their kind.
 shortened nor wrapped, in silence. They now get 0A000 for a value that does not fit, also for an index's name of over 63 bytes; the last cases of `types.sql` show it, and its
 `unsupported` ones failed before. The usual ways to set a path with `public` work. `SET search_path = pg_catalog` is refused. That stops neither `pg_dump`, which needs `set_config`, nor
 `postgres_fdw`, which needs `DECLARE`, since both of those are refused anyway; neither program was run.
+
+The rare cases were attacked later with some 150 statements, psql, pgjdbc and psycopg. Their fix had broken `oid IN (VALUES ('t'::regclass))`, since `VALUES` now gave names, and a literal beside an object there kept its own spelling.
+A subquery that is compared with an oid now gives oids, and such a mix gets 0A000. `ORDER BY 1` sorted objects by name, and now sorts by oid. The list of PostgreSQL's settings lacked some, such as `block_size`. The last cases of
+`catalog.sql` got other answers before. Elsewhere a subquery's column of objects is still text: it sorts as text, and a join of it to an oid fails with 42883, which for `VALUES` is new. `objects_in_subqueries.py` shows that, and is expected to fail.

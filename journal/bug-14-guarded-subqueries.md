@@ -42,3 +42,6 @@ rows in each use, and its uses could then disagree, which is worse. The others c
 **Attacked.** Of the [random statements](bug-09-copies-that-disagree.md), 30 failed where PostgreSQL gives rows, each with a correlated `WITH` query under a guard. Three of them had been answered before the
 fix. A `WITH` query that is named once is no longer pinned, since it has no other use to agree with. That mends 23 of the 30, and `guardsEnterAWithQueryThatIsUsedOnce` failed without it.
 The `WHERE` of 250 was slow because the planner counted the columns below each join again and again. It now takes 6 s on a cold node and 2 s on a warm one, on a busy machine.
+
+The two later fixes were attacked too. About 1,300 random statements had `NOT IN`, `ALL` or `NOT … ANY` beside 61 other subqueries, with NULLs, up to three columns, correlation and set operations. Each gave PostgreSQL's rows, or the 0A000
+that rows compared by other operators get anywhere. 150 statements with a guard after 10 to 240 subqueries that cannot fail gave the right rows.

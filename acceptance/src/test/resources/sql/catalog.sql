@@ -38,3 +38,13 @@ unsupported SELECT coalesce(20::regtype, 23)::text
 error SELECT 1::oid - 2::oid
 error SELECT 20::regtype + 1
 unsupported SELECT 1 FROM current_date
+-- A subquery's objects are compared with an oid as oids.
+SELECT typname::text FROM pg_type WHERE oid IN (VALUES ('int8'::regtype), ('int4'::regtype))
+SELECT relname::text FROM pg_class WHERE oid IN (SELECT oid FROM pg_class WHERE relname = 'absent' UNION ALL VALUES ('sales'::regclass))
+SELECT 'int8'::regtype IN (SELECT 20::regtype), t IN (SELECT 23::regtype) FROM (SELECT 23::regtype AS t) AS v
+unsupported SELECT t::text FROM (VALUES ('int4'::regtype), ('int8')) AS v (t)
+unsupported SELECT CASE WHEN true THEN 20::regtype ELSE 'int4' END
+-- Objects are ordered by their oids, and not by their names.
+SELECT t::text FROM (SELECT oid::regtype AS t FROM pg_type WHERE oid IN (16, 20, 23) ORDER BY 1 LIMIT 1) AS v
+SELECT t::text FROM (SELECT DISTINCT oid::regtype AS t FROM pg_type WHERE oid IN (16, 20, 23) ORDER BY t LIMIT 1) AS v
+SELECT t::text, n FROM (SELECT coalesce(oid::regtype, NULL) AS t, count(*) AS n FROM pg_type WHERE oid IN (16, 20, 23) GROUP BY 1 ORDER BY 1 LIMIT 1) AS v

@@ -5,12 +5,19 @@ import io.cutline.sql.parse.Term;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells from its spelling that a term is an object such as a {@code regclass}, since to expressions that is just a number. */
 final class ObjectTerms {
     private static final Set<String> TYPES = Set.of("regclass", "regtype", "regnamespace");
     private static final Set<String> CHOOSE_AN_ARGUMENT = Set.of("coalesce", "greatest", "least");
+
+    /** How a query's column holds an object. */
+    enum Form {
+        NAME,
+        OID
+    }
 
     private ObjectTerms() {}
 
@@ -32,6 +39,13 @@ final class ObjectTerms {
             case Term.Call call when CHOOSE_AN_ARGUMENT.contains(call.name()) -> common(call.args().stream(), term);
             case null, default -> Optional.empty();
         };
+    }
+
+    /** Beside names, a literal would stay as it was spelt, and not be read as an object. The rows must be equally long. */
+    static void refuseMixedColumns(List<Term.Row> rows) {
+        Term.Row first = rows.getFirst();
+        IntStream.range(0, first.items().size())
+                .forEach(column -> common(rows.stream().map(row -> row.items().get(column)), first));
     }
 
     /** Which type wins among an object and others depends on their order and on types that are not told apart here. */

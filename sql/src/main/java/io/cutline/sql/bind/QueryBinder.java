@@ -25,23 +25,30 @@ import java.util.stream.IntStream;
 final class QueryBinder {
     private final Binder binder;
     private final Workspace workspace;
+    private final ObjectTerms.Form objects;
 
     QueryBinder(Binder binder) {
+        this(binder, ObjectTerms.Form.NAME);
+    }
+
+    /** @param objects for the query's own columns */
+    QueryBinder(Binder binder, ObjectTerms.Form objects) {
         this.binder = binder;
+        this.objects = objects;
         this.workspace = binder.workspace();
     }
 
     Output query(Query query, Scope outer) {
         Scope scope = query.with().isEmpty() ? outer : with(query.with(), outer);
         if (query.body() instanceof Query.Select select) {
-            return new SelectBinder(binder, scope).select(select, query);
+            return new SelectBinder(binder, scope, objects).select(select, query);
         }
         Output output = body(query.body(), scope);
         if (query.orderBy().isEmpty() && query.offset() == null && query.limit() == null) {
             return output;
         }
         Output finished = new Output(binder.finish(output), output.names());
-        return new SelectBinder(binder, scope).order(finished, query);
+        return new SelectBinder(binder, scope, objects).order(finished, query);
     }
 
     /** A query's columns, computed, as the fields of a table. */
@@ -69,7 +76,7 @@ final class QueryBinder {
         Map<String, Output> queries = new HashMap<>();
         Scope scope = outer.nest(queries);
         for (Query.With with : definitions) {
-            Output output = query(with.query(), scope);
+            Output output = new QueryBinder(binder).query(with.query(), scope);
             Output named = new Output(binder.finish(output), renamed(output.names(), with.name()));
             // A single use has none to agree with, and so its guards may enter it.
             if (with.mentions() > 1) {
@@ -96,8 +103,11 @@ final class QueryBinder {
 
     private Output values(List<Term.Row> written, Scope scope) {
         TermBinder terms = new TermBinder(binder, scope.nest(Names.NONE, "VALUES"));
-        List<List<Expr>> rows = Lists.map(written, row -> Lists.map(row.items(), terms::shown));
+        List<List<Expr>> rows = Lists.map(written, row -> Lists.map(row.items(), item -> terms.column(item, objects)));
         List<List<Expr>> typed = Binder.at(written.getFirst().at(), () -> unify(rows, "VALUES"));
+        if (objects == ObjectTerms.Form.NAME) {
+            ObjectTerms.refuseMixedColumns(written);
+        }
         List<Ref> columns = holding(workspace.fresh(typed.getFirst()), typed);
         List<String> names = IntStream.rangeClosed(1, columns.size())
                 .mapToObj(i -> "column" + i)

@@ -18,6 +18,7 @@ import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class SelectBinder {
     private final Binder binder;
     private final Workspace workspace;
     private final Scope outer;
+    private final ObjectTerms.Form objects;
 
     /** The select list, then whatever else the rows are ordered by. */
     private final List<Expr> values = new ArrayList<>();
@@ -37,10 +39,14 @@ final class SelectBinder {
     private final List<Integer> offsets = new ArrayList<>();
     private final List<String> names = new ArrayList<>();
 
-    SelectBinder(Binder binder, Scope outer) {
+    /** By position, for the columns that show an object's name. Rows are ordered by these. */
+    private final Map<Integer, Expr> oids = new HashMap<>();
+
+    SelectBinder(Binder binder, Scope outer, ObjectTerms.Form objects) {
         this.binder = binder;
         this.workspace = binder.workspace();
         this.outer = outer;
+        this.objects = objects;
     }
 
     Output select(Query.Select select, Query query) {
@@ -54,6 +60,9 @@ final class SelectBinder {
         List<SortKey> orderBy = orderBy(query, terms);
         List<Integer> distinctOn = Lists.map(select.distinctOn(), term -> position(term, "DISTINCT ON", terms));
         select.groupBy().forEach(key -> groupBy(key, scope, terms));
+        if (select.distinct()) {
+            requireKeysSelected();
+        }
 
         Node rows = Unnester.filter(workspace, from.rows(), where);
         if (grouping.hasAggregates() || !select.groupBy().isEmpty() || select.having() != null) {
@@ -88,7 +97,10 @@ final class SelectBinder {
         } else {
             Expr value = item.term() instanceof Term.RowNumber number
                     ? new RowNumbers(binder, outer).bind(number, select, scope.names())
-                    : terms.shown(item.term());
+                    : terms.column(item.term(), objects);
+            if (ObjectTerms.castOf(item.term()).isPresent()) {
+                oids.put(names.size(), binder.typing().resolved(terms.bind(item.term())));
+            }
             addColumn(
                     item.alias() != null ? item.alias() : terms.label(item.term()),
                     value,
@@ -115,8 +127,9 @@ final class SelectBinder {
 
     /** Where a key's value is, which is added if it is not selected. */
     private int position(Term term, String clause, TermBinder terms) {
-        return selected(term, clause).orElseGet(() -> {
-            Expr value = binder.typing().resolved(terms.bind(term));
+        Optional<Integer> column = selected(term, clause);
+        return column.filter(found -> !oids.containsKey(found)).orElseGet(() -> {
+            Expr value = column.map(oids::get).orElseGet(() -> binder.typing().resolved(terms.bind(term)));
             if (!values.contains(value)) {
                 values.add(value);
                 offsets.add(term.at());
@@ -135,14 +148,14 @@ final class SelectBinder {
                 && name.parts().size() == 1
                 && Names.find(scope.names().fields(), name.parts().getFirst(), name.at())
                         .isPresent();
-        Expr key = (namesInput ? Optional.<Integer>empty() : selected(term, "GROUP BY"))
-                .map(values::get)
-                .orElseGet(() -> binder.typing().resolved(terms.bind(term)));
+        Optional<Integer> column = namesInput ? Optional.empty() : selected(term, "GROUP BY");
+        Expr key = column.map(values::get).orElseGet(() -> binder.typing().resolved(terms.bind(term)));
         if (scope.aggregates().readsAggregate(List.of(key))) {
             throw new SqlException(
                     ErrorCode.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY", term.at());
         }
         scope.aggregates().groupBy(key);
+        column.map(oids::get).ifPresent(scope.aggregates()::groupBy);
     }
 
     /** The column of the result that a term gives the number or the name of. Its type is settled by that. */
@@ -177,13 +190,18 @@ final class SelectBinder {
         return first < 0 ? Optional.empty() : Optional.of(first);
     }
 
-    private Node distinct(Node rows) {
-        if (values.size() > names.size()) {
-            throw new SqlException(
-                    ErrorCode.INVALID_COLUMN_REFERENCE,
-                    "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
-                    offsets.get(names.size()));
+    private void requireKeysSelected() {
+        for (int key = names.size(); key < values.size(); key++) {
+            if (!oids.containsValue(values.get(key))) {
+                throw new SqlException(
+                        ErrorCode.INVALID_COLUMN_REFERENCE,
+                        "for SELECT DISTINCT, ORDER BY expressions must appear in select list",
+                        offsets.get(key));
+            }
         }
+    }
+
+    private Node distinct(Node rows) {
         Projection columns = new Projection(workspace);
         values.replaceAll(value -> columns.add(binder.typing().resolved(value)));
         return columns.over(rows).distinct();

@@ -52,12 +52,15 @@ final class TermBinder {
         });
     }
 
+    Expr column(Term term, ObjectTerms.Form objects) {
+        return objects == ObjectTerms.Form.NAME ? shown(term) : bind(term);
+    }
+
     /** A term as a client sees it: an object's name, where expressions have its oid. */
-    Expr shown(Term term) {
+    private Expr shown(Term term) {
+        Optional<Term.Cast> object = ObjectTerms.castOf(term);
         Expr value = bind(term);
-        return ObjectTerms.castOf(term)
-                .map(cast -> binder.catalog().nameOf(cast, value))
-                .orElse(value);
+        return object.map(cast -> binder.catalog().nameOf(cast, value)).orElse(value);
     }
 
     /** A term that is about to become text. */
@@ -272,16 +275,27 @@ final class TermBinder {
         if (!OPPOSITES.containsKey(term.symbol()) || (term.left() instanceof Term.Row && !symbol.equals("="))) {
             throw SqlException.unsupported("this use of " + term.symbol() + (term.all() ? " ALL" : " ANY"), term.at());
         }
-        Node rows = subquery(term.query()).rows();
+        Node rows = subquery(term.query(), formToMatch(term.left())).rows();
         List<Expr> operands = items(term.left());
         List<Expr> comparisons = compare(symbol, operands, rows.columns());
         Expr any = standIn(new Subquery.Any(rows, comparisons, Exprs.or(Lists.map(operands, typing::isNull))));
         return term.all() ? Exprs.not(any) : any;
     }
 
+    private ObjectTerms.Form formToMatch(Term term) {
+        boolean isNumber = ObjectTerms.isOid(term)
+                || (term instanceof Term.Name name
+                        && scope.column(name).value().type().isInteger());
+        return isNumber ? ObjectTerms.Form.OID : ObjectTerms.Form.NAME;
+    }
+
     private Output subquery(Query query) {
+        return subquery(query, ObjectTerms.Form.NAME);
+    }
+
+    private Output subquery(Query query, ObjectTerms.Form objects) {
         return subqueries.computeIfAbsent(query, _ -> {
-            Output output = new QueryBinder(binder).query(query, scope);
+            Output output = new QueryBinder(binder, objects).query(query, scope);
             return new Output(binder.finish(output), output.names());
         });
     }

@@ -181,6 +181,7 @@ class SessionTest {
     @Test
     void aSettingThatOnlyPostgresHasIsUnsupported() {
         fails("SHOW enable_seqscan", ErrorCode.UNSUPPORTED);
+        fails("SHOW block_size", ErrorCode.UNSUPPORTED);
         fails("SET array_nulls = off", ErrorCode.UNSUPPORTED);
     }
 
