@@ -1,5 +1,7 @@
 package io.cutline.shard.store;
 
+import java.time.Duration;
+
 /** Where a store's own work runs. A shard queues at most one flush, two merges, and a task for each reader that it closes. A projection queues one. */
 interface Background extends AutoCloseable {
     void everySecond(Runnable task);
@@ -11,6 +13,12 @@ interface Background extends AutoCloseable {
 
     /** Apart from flushes, which must not wait behind a long merge. */
     void merge(Runnable task);
+
+    /** The clock by which pauses pass. */
+    long nanoTime();
+
+    /** Holds up the caller, so that the work here can catch up. */
+    void pause(Duration duration);
 
     @Override
     void close();

@@ -4,6 +4,7 @@ import io.cutline.core.rpc.ThreadScheduler;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.locks.LockSupport;
 
 /** The background of a real node. Its threads are few, so that a burst of merges leaves cores for queries. */
 final class BackgroundThreads implements Background {
@@ -30,6 +31,16 @@ final class BackgroundThreads implements Background {
     @Override
     public void merge(Runnable task) {
         merges.execute(task);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void pause(Duration duration) {
+        LockSupport.parkNanos(duration.toNanos());
     }
 
     @Override

@@ -86,6 +86,7 @@ final class LuceneShard implements Shard, LiveShard {
     @Override
     public List<WriteResult> apply(Stamp stamp, Mapping mapping, List<Write> writes) throws IOException {
         List<WriteResult> results = new ArrayList<>(writes.size());
+        long bytesBefore = state.memtableBytes();
         try (Turns.Turn turn = workshop.rewrites().take(0)) {
             Change before = state.lastChange();
             orFail(() -> results.addAll(state.apply(stamp, mapping, writes, turn)));
@@ -96,6 +97,8 @@ final class LuceneShard implements Shard, LiveShard {
                 case FLUSH_NOW -> orFail(this::flush);
             }
         }
+        long bytes = state.memtableBytes();
+        workshop.pace().pauseAfter(bytes - bytesBefore, workshop.memtables().fill(bytes));
         return results;
     }
 

@@ -69,6 +69,7 @@ public final class LuceneShardStore implements ShardStore {
                 limits,
                 new ColumnCache(limits.pool()),
                 new MemtableMemory(limits),
+                new WritePace(background),
                 new ChangeBacklog(limits.pool().child(MemoryUse.MEMTABLES).limitBytes()),
                 new Turns(limits.pool()),
                 new Turns(limits.pool()),

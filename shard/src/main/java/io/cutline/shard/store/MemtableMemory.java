@@ -41,15 +41,20 @@ final class MemtableMemory {
     }
 
     Pressure pressureOn(long shardBytes) {
-        long total = pool.usedBytes();
-        long allowance = pool.allowanceBytes();
-        // Flushing the small ones would make many tiny segments and free little.
-        long blamed = shardBytes * shards.get() >= total ? total : 0;
-        // But many writers that each stay below the average could outrun the flushes of the rest.
-        boolean overrun = shardBytes > 0 && total > pool.limitBytes() / 4 * 5;
-        if (shardBytes > 2 * limits.oneMemtableBytes() || blamed > allowance || overrun) {
+        double fill = fill(shardBytes);
+        // Many writers that each stay below the average could outrun the flushes of the rest.
+        boolean overrun = shardBytes > 0 && pool.usedBytes() > pool.limitBytes() / 4 * 5;
+        if (fill > 1 || overrun) {
             return Pressure.FLUSH_NOW;
         }
-        return shardBytes > limits.oneMemtableBytes() || blamed > allowance / 2 ? Pressure.FLUSH_SOON : Pressure.NONE;
+        return fill > 0.5 ? Pressure.FLUSH_SOON : Pressure.NONE;
+    }
+
+    /** How near a shard of this size is to having its writer wait for a flush, which it does above 1. */
+    double fill(long shardBytes) {
+        long total = pool.usedBytes();
+        // Flushing the small ones would make many tiny segments and free little.
+        long blamed = shardBytes * shards.get() >= total ? total : 0;
+        return Math.max(shardBytes / (2.0 * limits.oneMemtableBytes()), (double) blamed / pool.allowanceBytes());
     }
 }

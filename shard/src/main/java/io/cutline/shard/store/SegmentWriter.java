@@ -46,6 +46,7 @@ final class SegmentWriter implements Closeable {
     private final ColumnCache cache;
     private final Turns flushes;
     private final Turns mergeTurns;
+    private final WritePace pace;
     private final long bufferBytes;
     private final Merges merges;
     private final Merges.OnCaller scheduler = new Merges.OnCaller();
@@ -63,6 +64,7 @@ final class SegmentWriter implements Closeable {
         cache = workshop.cache();
         flushes = workshop.flushes();
         mergeTurns = workshop.merges();
+        pace = workshop.pace();
         bufferBytes = workshop.limits().bufferBytes();
         merges = new Merges(settings.shard());
         boolean exists = files.holdsShard();
@@ -119,16 +121,20 @@ final class SegmentWriter implements Closeable {
     void add(Memtable memtable) throws IOException {
         long bytes = memtable.bytesToFlush(bufferBytes);
         try (Turns.Turn _ = memtable.hasWideDocument() ? flushes.takeAside(bytes) : flushes.take(bytes)) {
-            Crowding crowding = new Crowding();
-            for (var entries = memtable.toLucene(crowding); entries.hasNext(); ) {
-                writer.addDocument(entries.next());
-                if (crowding.isCrowded()) {
-                    writer.flush();
-                    crowding.clear();
-                }
-            }
-            writer.flush();
+            pace.time(memtable.bytes(), () -> write(memtable));
         }
+    }
+
+    private void write(Memtable memtable) throws IOException {
+        Crowding crowding = new Crowding();
+        for (var entries = memtable.toLucene(crowding); entries.hasNext(); ) {
+            writer.addDocument(entries.next());
+            if (crowding.isCrowded()) {
+                writer.flush();
+                crowding.clear();
+            }
+        }
+        writer.flush();
     }
 
     /** Opens the index as it now is. */

@@ -16,6 +16,7 @@ record SharedResources(
         Limits limits,
         ColumnCache cache,
         MemtableMemory memtables,
+        WritePace pace,
         ChangeBacklog backlog,
         Turns rewrites,
         Turns flushes,

@@ -1,5 +1,6 @@
 package io.cutline.shard.store;
 
+import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -10,9 +11,11 @@ final class ManualBackground implements Background {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicLong nanos = new AtomicLong(Long.MAX_VALUE - 30_000_000_000L);
     private final AtomicInteger wideFlushes = new AtomicInteger();
+    private final AtomicLong pausedNanos = new AtomicLong();
     private Runnable tick;
 
-    long nanoTime() {
+    @Override
+    public long nanoTime() {
         return nanos.get();
     }
 
@@ -61,6 +64,16 @@ final class ManualBackground implements Background {
     @Override
     public void merge(Runnable task) {
         tasks.add(task);
+    }
+
+    @Override
+    public void pause(Duration duration) {
+        pausedNanos.addAndGet(duration.toNanos());
+    }
+
+    /** In all. The clock takes no notice of pauses. */
+    long pausedNanos() {
+        return pausedNanos.get();
     }
 
     @Override
