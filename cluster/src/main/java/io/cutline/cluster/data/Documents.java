@@ -58,6 +58,9 @@ public final class Documents {
     /** By the index's name. */
     private final Map<String, WriteWindow> windows = new ConcurrentHashMap<>();
 
+    /** The same for real-time reads, only to tell which groups have stopped answering them. */
+    private final Map<String, WriteWindow> readWindows = new ConcurrentHashMap<>();
+
     private final WaitingRoom waiting;
 
     /** One that belongs to no node's pool. */
@@ -92,14 +95,33 @@ public final class Documents {
     private void forgetUnused() {
         calls.clear();
         windows.values().removeIf(WriteWindow::isIdle);
+        readWindows.values().removeIf(WriteWindow::isIdle);
     }
 
-    /** Throws OVERLOADED if writes to this index already wait too long. Cheap, so that a bulk is refused before it is parsed. */
+    /** Throws OVERLOADED if writes to this index already wait too long. */
     public void requireRoom(String index) {
         WriteWindow window = windows.get(index);
-        if (window != null && !window.admits()) {
+        if (window == null) {
+            return;
+        }
+        if (!window.admits(waiting.isShortOfMemory()) || (window.fallsBehind() && !window.admitsBeside(backlog()))) {
             throw tooFast(index);
         }
+    }
+
+    private WriteWindow.Backlog backlog() {
+        return windows.values().stream()
+                .map(WriteWindow::backlog)
+                .reduce(WriteWindow.Backlog.NONE, WriteWindow.Backlog::plus);
+    }
+
+    private WriteWindow windowOf(IndexInfo index, Map<String, WriteWindow> among) {
+        return among.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
+    }
+
+    private static CutlineException tooManyWait() {
+        return ErrorCode.OVERLOADED.error(
+                "its shard does not answer, and too many requests wait already; try again later");
     }
 
     private static CutlineException tooFast(String index) {
@@ -133,6 +155,11 @@ public final class Documents {
      * each at most once. {@link IndexInfo#shardOf} gives a write's shard.
      */
     public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes) {
+        return write(index, writes, 1);
+    }
+
+    /** @param share how much of its request these writes are, if that goes to other indices too */
+    public CompletableFuture<List<WriteResult>> write(IndexInfo index, List<Write> writes, double share) {
         WriteResult[] results = new WriteResult[writes.size()];
         Map<UUID, List<Routed>> byGroup = new HashMap<>();
         for (int i = 0; i < writes.size(); i++) {
@@ -140,17 +167,17 @@ public final class Documents {
             byGroup.computeIfAbsent(index.groupOf(shard).id(), _ -> new ArrayList<>())
                     .add(new Routed(i, shard, writes.get(i)));
         }
-        WriteWindow window = windows.computeIfAbsent(index.name(), _ -> new WriteWindow(context.scheduler()::nanoTime));
+        WriteWindow window = windowOf(index, windows);
         long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
         if (!window.admitsIfSmall(bytes, byGroup.keySet())) {
             return CompletableFuture.completedFuture(Collections.nCopies(writes.size(), failed(tooFast(index.name()))));
         }
-        window.bulkBegan(bytes);
+        window.bulkBegan(bytes, share);
         waiting.enter();
         Bulk bulk = new Bulk(index, window, results);
         return forEachGroup(index, group -> send(bulk, group, byGroup.getOrDefault(group.id(), List.of())))
                 .whenComplete((_, _) -> {
-                    window.bulkEnded(bytes);
+                    window.bulkEnded(bytes, share);
                     waiting.leave();
                 })
                 .thenApply(_ -> Arrays.asList(results));
@@ -169,11 +196,10 @@ public final class Documents {
     private record Chunk(IndexInfo index, GroupInfo group, List<Routed> writes) {}
 
     private CompletableFuture<Void> send(Bulk bulk, GroupInfo group, List<Routed> writes) {
-        if (writes.isEmpty() || !waiting.isCrowded() || !bulk.window().pilesUpAt(group.id())) {
+        if (writes.isEmpty() || !waiting.isClosedTo(bulk.window(), group.id())) {
             return sendFrom(0, bulk, group, writes);
         }
-        WriteResult refused = new WriteResult.Failed(
-                ErrorCode.OVERLOADED, "its shard does not answer, and too many writes wait already; try again later");
+        WriteResult refused = failed(tooManyWait());
         writes.forEach(routed -> bulk.results()[routed.position()] = refused);
         return CompletableFuture.completedFuture(null);
     }
@@ -268,7 +294,19 @@ public final class Documents {
      * @param makeRoom is told how many more bytes a wide document needs, before that is fetched. It runs on a thread of its own, and may throw
      */
     public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
-        return get(index, id, NARROW_BYTES, makeRoom);
+        UUID group = index.groupOf(index.shardOf(id)).id();
+        WriteWindow window = windowOf(index, readWindows);
+        if (waiting.isClosedTo(window, group)) {
+            return CompletableFuture.failedFuture(tooManyWait());
+        }
+        window.bulkBegan(0, 1);
+        waiting.enter();
+        WriteWindow.Sent sent = window.send(group, 0);
+        return get(index, id, NARROW_BYTES, makeRoom).whenComplete((_, failure) -> {
+            sent.ended(failure == null);
+            window.bulkEnded(0, 1);
+            waiting.leave();
+        });
     }
 
     private CompletableFuture<Lookup> get(IndexInfo index, String id, int mostBytes, IntConsumer makeRoom) {

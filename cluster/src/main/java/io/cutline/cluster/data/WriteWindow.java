@@ -18,6 +18,8 @@ import java.util.function.LongSupplier;
  * has stopped answering has a fault, which refusing others' writes would not mend, and is left out.
  *
  * <p>A small bulk, or a single write, costs by its number and not by its bytes. So those are also counted, and judged apart.
+ *
+ * <p>A flood that is spread over many indices is little for each. So those that are late share what is always taken for one.
  */
 final class WriteWindow {
     private static final long WAIT_NANOS = Duration.ofMillis(700).toNanos();
@@ -48,6 +50,18 @@ final class WriteWindow {
     /** It takes this many to begin a flood, since one fault after another can keep a group late at an ordinary rate. */
     private static final int FLOOD_OF_SMALL_BULKS = 1024;
 
+    /** The longest that a failover is promised to take. */
+    private static final long FAILOVER_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** What is under way to indices that answer late and fall behind. A request counts for each by its share of it. */
+    record Backlog(int indices, double requests, long bytes) {
+        static final Backlog NONE = new Backlog(0, 0, 0);
+
+        Backlog plus(Backlog other) {
+            return new Backlog(indices + other.indices, requests + other.requests, bytes + other.bytes);
+        }
+    }
+
     private static final class Group {
         /** The oldest first. */
         final SequencedSet<Sent> underWay = new LinkedHashSet<>();
@@ -67,6 +81,9 @@ final class WriteWindow {
 
         /** Present while every answer is late: when the first of those came. */
         OptionalLong lateSinceNanos = OptionalLong.empty();
+
+        /** What was under way then. */
+        long bytesWhenLate;
 
         Group(long now) {
             answeredNanos = now;
@@ -99,6 +116,11 @@ final class WriteWindow {
             return answeredNanos - lateSinceNanos.orElse(answeredNanos) > LATE_NANOS;
         }
 
+        /** Whether it is working off what a failover gathered, which is answered late too. */
+        boolean catchesUp() {
+            return lateSinceNanos.isPresent() && bytesUnderWay <= bytesWhenLate;
+        }
+
         boolean isFull(long now) {
             return bytesUnderWay > windowAt(now);
         }
@@ -107,6 +129,7 @@ final class WriteWindow {
             windowBytes = windowAt(now) + sent.bytes;
             answeredNanos = now;
             lost = false;
+            bytesWhenLate = lateSinceNanos.isPresent() ? bytesWhenLate : bytesUnderWay;
             lateSinceNanos = now - sent.sentNanos > LATE_NANOS
                     ? OptionalLong.of(lateSinceNanos.orElse(now))
                     : OptionalLong.empty();
@@ -144,6 +167,7 @@ final class WriteWindow {
     private final Map<UUID, Group> groups = new HashMap<>();
     private int bulks;
     private int smallBulks;
+    private double requests;
     private long floodUntilNanos;
 
     WriteWindow(LongSupplier clock) {
@@ -151,8 +175,9 @@ final class WriteWindow {
         floodUntilNanos = clock.getAsLong();
     }
 
-    synchronized boolean admits() {
-        if (bulks < ALWAYS_BULKS) {
+    /** @param shortOfMemory if so, even a few bulks may be too many, since they are huge */
+    synchronized boolean admits(boolean shortOfMemory) {
+        if (bulks < (shortOfMemory ? 2 : ALWAYS_BULKS)) {
             return true;
         }
         long now = clock.getAsLong();
@@ -171,6 +196,38 @@ final class WriteWindow {
         return false;
     }
 
+    synchronized Backlog backlog() {
+        long now = clock.getAsLong();
+        long bytes = groups.values().stream()
+                .filter(group -> group.lateSinceNanos.isPresent() && fallsBehind(group, now))
+                .mapToLong(group -> group.bytesUnderWay)
+                .sum();
+        return bytes == 0 ? Backlog.NONE : new Backlog(1, requests, bytes);
+    }
+
+    synchronized boolean fallsBehind() {
+        long now = clock.getAsLong();
+        return groups.values().stream().anyMatch(group -> fallsBehind(group, now));
+    }
+
+    private boolean fallsBehind(Group group, long now) {
+        return group.waitNanos(now) > LATE_NANOS
+                && group.isFull(now)
+                && !group.hasStopped(now)
+                && (isFlooded(now) || !group.catchesUp());
+    }
+
+    /** For an index that {@link #fallsBehind()}, given the backlog of all this node's. It keeps an equal share of what is always taken. */
+    synchronized boolean admitsBeside(Backlog all) {
+        long now = clock.getAsLong();
+        if (Math.min(all.requests(), requests * all.indices()) < ALWAYS_BULKS
+                || (all.bytes() < ALWAYS_BYTES && !isFlooded(now))) {
+            return true;
+        }
+        noteRefusal(now);
+        return false;
+    }
+
     /** For a bulk of this size to these groups, whether or not {@link #admits} was asked. Only a small one can be refused here. */
     synchronized boolean admitsIfSmall(long bytes, Collection<UUID> to) {
         long now = clock.getAsLong();
@@ -179,7 +236,7 @@ final class WriteWindow {
         }
         boolean full = to.stream()
                 .map(groups::get)
-                .anyMatch(group -> group != null && group.staysLate() && group.isFull(now) && !group.hasStopped(now));
+                .anyMatch(group -> group != null && group.staysLate() && fallsBehind(group, now));
         if (full) {
             noteRefusal(now);
         }
@@ -199,6 +256,12 @@ final class WriteWindow {
                 && group.hasStopped(clock.getAsLong());
     }
 
+    /** Whether this group has been silent for longer than the choice of another leader would explain. */
+    synchronized boolean outlastsFailover(UUID id) {
+        Group group = groups.get(id);
+        return group != null && (group.lost || group.silenceNanos(clock.getAsLong()) > FAILOVER_NANOS);
+    }
+
     private static boolean isSmall(long bytes) {
         return bytes < ALWAYS_BYTES / ALWAYS_SMALL_BULKS;
     }
@@ -207,14 +270,17 @@ final class WriteWindow {
         return now - floodUntilNanos < 0;
     }
 
-    synchronized void bulkBegan(long bytes) {
+    /** @param share how much of its request the bulk is, up to 1 */
+    synchronized void bulkBegan(long bytes, double share) {
         bulks++;
+        requests += share;
         smallBulks += isSmall(bytes) ? 1 : 0;
     }
 
-    synchronized void bulkEnded(long bytes) {
+    synchronized void bulkEnded(long bytes, double share) {
         assert bulks > 0;
         bulks--;
+        requests = bulks == 0 ? 0 : requests - share;
         smallBulks -= isSmall(bytes) ? 1 : 0;
     }
 

@@ -41,16 +41,11 @@ class WriteFloodTest {
     private static final int WRITES_PER_SECOND_OF_A_GROUP = 2000;
     private static final int HIGHEST_BULK_RATE = 2 * WRITES_PER_SECOND_OF_A_GROUP / BULK;
     private static final WriteResult SAVED = new WriteResult.Applied(WriteResult.Effect.CREATED, new Version(0, 1, 1));
-    private static final IndexInfo INDEX = new IndexInfo(
-            "i",
-            new UUID(0, 0),
-            0,
-            true,
-            new IndexSettings(2, 0, 1),
-            Mapping.EMPTY,
-            IntStream.range(0, 2)
-                    .mapToObj(i -> new GroupInfo(new UUID(1, i), i, 1, List.of("n" + i), List.of("n" + i)))
-                    .toList());
+    private static final IndexInfo INDEX = index(0);
+
+    /** Their groups have the same two leaders. */
+    private static final List<IndexInfo> MANY =
+            IntStream.rangeClosed(1, 40).mapToObj(WriteFloodTest::index).toList();
 
     private final Simulation sim = new Simulation(1);
     private final Map<String, Long> busyUntilNanos = new HashMap<>();
@@ -70,6 +65,19 @@ class WriteFloodTest {
         }
     }
 
+    private static IndexInfo index(int number) {
+        return new IndexInfo(
+                "i" + number,
+                new UUID(0, number),
+                0,
+                true,
+                new IndexSettings(2, 0, 1),
+                Mapping.EMPTY,
+                IntStream.range(0, 2)
+                        .mapToObj(i -> new GroupInfo(new UUID(1 + number, i), i, 1, List.of("n" + i), List.of("n" + i)))
+                        .toList());
+    }
+
     @BeforeEach
     void start() {
         for (String name : List.of("n0", "n1")) {
@@ -80,12 +88,11 @@ class WriteFloodTest {
             node.serve(GroupCalls.REQUEST, (_, request) -> applyInTurn(node, request));
         }
         door = sim.start("door");
-        documents = new Documents(
-                door,
-                door,
-                new PeerHealth(door, door),
-                new FixedCatalog(ClusterState.EMPTY.withIndex(INDEX)),
-                requests);
+        ClusterState state = ClusterState.EMPTY.withIndex(INDEX);
+        for (IndexInfo index : MANY) {
+            state = state.withIndex(index);
+        }
+        documents = new Documents(door, door, new PeerHealth(door, door), new FixedCatalog(state), requests);
     }
 
     private CompletableFuture<GroupCalls.Reply> applyInTurn(SimNode node, GroupCalls.Request request) {
@@ -238,6 +245,61 @@ class WriteFloodTest {
         assertThat(offer(HIGHEST_BULK_RATE / 2, 2).refused).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 10})
+    void aFloodThatIsSpreadOverManyIndicesIsHeldOffToo(int indicesPerBulk) {
+        slowness = 5;
+        int capacity = HIGHEST_BULK_RATE / slowness;
+        Tally flood = offer(4 * capacity, 15, tally -> {
+            for (int i = 0; i < indicesPerBulk; i++) {
+                send(MANY.get(sim.random().nextInt(MANY.size())), BULK / indicesPerBulk, 1.0 / indicesPerBulk, tally);
+            }
+        });
+        sim.run(Duration.ofSeconds(30));
+
+        assertThat(flood.answeredWithin(Duration.ofSeconds(4)) + flood.refused)
+                .isEqualTo(4L * capacity * 15 * indicesPerBulk);
+        assertThat(flood.waits.size()).isGreaterThan(capacity * 15 * indicesPerBulk * 8 / 10);
+    }
+
+    @Test
+    void aFewClientsThatEachWaitForTheirBulkToManySlowIndicesGetNothingRefused() {
+        slowness = 20;
+        Tally tally = new Tally();
+        offer(100, 20, _ -> {
+            if (tally.sent - tally.ended < 12 * MANY.size()) {
+                MANY.forEach(index -> send(index, 2, 1.0 / MANY.size(), tally));
+            }
+        });
+        assertThat(tally.refused).isZero();
+    }
+
+    @Test
+    void thousandsOfSingleWritesThatWaitOutAFailoverGetNoneRefused() {
+        offer(700, 1, tally -> sendOne(0, tally));
+        busyUntilNanos.replaceAll((_, until) -> until + Duration.ofSeconds(4).toNanos());
+        assertThat(offer(700, 8, tally -> sendOne(0, tally)).refused).isZero();
+    }
+
+    @Test
+    void aFewHugeBulksForSlowGroupsLeaveMemoryToOthers() {
+        slowness = 2;
+        offer(4, 10, tally -> {
+            send(INDEX, 4000, 1, tally);
+            assertThat(requests.usedBytes()).isLessThan(requests.limitBytes() * 4 / 5);
+        });
+    }
+
+    @Test
+    void readsOfALostGroupDoNotTakeAllConnections() {
+        sim.node("n0").orElseThrow().pause();
+        offer(200, 30, tally -> {
+            tally.sent++;
+            documents.get(INDEX, idIn(0), _ -> {}).whenComplete((_, _) -> tally.ended++);
+            assertThat(tally.sent - tally.ended).isLessThan(1100);
+        });
+    }
+
     private Tally offer(int bulksPerSecond, int seconds) {
         return offer(bulksPerSecond, seconds, this::send);
     }
@@ -252,33 +314,40 @@ class WriteFloodTest {
     }
 
     private void sendOne(int shard, Tally tally) {
-        String id = Stream.generate(() -> "id" + sim.random().nextLong())
+        write(INDEX, List.of(new Write.Create(idIn(shard), new byte[20])), 1, tally);
+    }
+
+    private String idIn(int shard) {
+        return Stream.generate(() -> "id" + sim.random().nextLong())
                 .filter(drawn -> INDEX.shardOf(drawn) == shard)
                 .findFirst()
                 .orElseThrow();
-        write(List.of(new Write.Create(id, new byte[20])), tally);
     }
 
     private void send(Tally tally) {
+        send(INDEX, BULK, 1, tally);
+    }
+
+    private void send(IndexInfo index, int count, double share, Tally tally) {
         try {
-            documents.requireRoom(INDEX.name());
+            documents.requireRoom(index.name());
         } catch (CutlineException refusal) {
             assertThat(refusal.code()).isEqualTo(ErrorCode.OVERLOADED);
             tally.refused++;
             return;
         }
-        List<Write> writes = IntStream.range(0, BULK)
+        List<Write> writes = IntStream.range(0, count)
                 .<Write>mapToObj(_ -> new Write.Create("id" + sim.random().nextLong(), SOURCE))
                 .toList();
-        write(writes, tally);
+        write(index, writes, share, tally);
     }
 
-    private void write(List<Write> writes, Tally tally) {
+    private void write(IndexInfo index, List<Write> writes, double share, Tally tally) {
         long sentNanos = door.nanoTime();
         long bytes = writes.stream().mapToLong(WriteEntry::sizeOf).sum();
         requests.record(bytes);
         tally.sent++;
-        documents.write(INDEX, writes).thenAccept(results -> {
+        documents.write(index, writes, share).thenAccept(results -> {
             requests.release(bytes);
             tally.ended++;
             if (results.stream().allMatch(SAVED::equals)) {

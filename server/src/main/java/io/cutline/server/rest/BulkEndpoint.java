@@ -41,7 +41,7 @@ public final class BulkEndpoint {
     Reply bulk(Request request) {
         long startNanos = System.nanoTime();
         boolean refresh = Refresh.isAskedFor(request);
-        BulkRoom room = new BulkRoom(documents, request.body().length);
+        BulkRoom room = new BulkRoom(documents);
         List<BulkItem> items =
                 BulkParser.parse(request.body(), request.segment("index"), request.memory(), room::count);
         Map<String, Part> parts = new LinkedHashMap<>();
@@ -53,8 +53,8 @@ public final class BulkEndpoint {
                 case BulkItem.Invalid _ -> anyInvalid = true;
             }
         }
-        // On a busy node hundreds of bulks can find room at once, before any of them is under way.
-        room.requireForLargeParts();
+        // Not sooner: on a busy node hundreds of bulks could find room at once, before any of them is under way.
+        room.ask();
         parts.forEach((name, part) -> part.send(name, request.caller(), room));
         parts.values().forEach(part -> part.results.join());
         List<IndexInfo> written =
@@ -115,9 +115,10 @@ public final class BulkEndpoint {
         void send(String name, Caller caller, BulkRoom room) {
             try {
                 caller.require(Right.WRITE, name);
-                room.requireIfSmallPart(name);
+                room.require(name);
                 index = Optional.of(documents.resolve(name).join());
-                results = documents.write(index.get(), writes).exceptionally(this::allFailed);
+                results =
+                        documents.write(index.get(), writes, room.shareOf(name)).exceptionally(this::allFailed);
             } catch (CutlineException | CompletionException e) {
                 results = CompletableFuture.completedFuture(allFailed(e));
             }

@@ -40,7 +40,7 @@ final class BulkParser {
 
     /**
      * @param defaultIndex for actions that name none. May be null
-     * @param tally is told each valid item's index and bytes as it is read, and may throw to spare the rest
+     * @param tally is told each valid item's index and bytes as it is read
      */
     static List<BulkItem> parse(byte[] body, String defaultIndex, Budget.Share memory, ObjIntConsumer<String> tally) {
         BulkParser parser = new BulkParser(body, defaultIndex);

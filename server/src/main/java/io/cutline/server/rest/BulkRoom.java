@@ -1,51 +1,70 @@
 package io.cutline.server.rest;
 
 import io.cutline.cluster.data.Documents;
+import io.cutline.core.CutlineException;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Asks for room in each index that one bulk writes to. Every method throws OVERLOADED if there is none.
+ * Asks for room in each index that one bulk writes to.
  *
- * <p>An index with a large part of the bulk decides for all of it, since a flood in which every bulk is half saved satisfies nobody,
- * and a whole refusal costs least. An index with a small part decides only for its own items.
+ * <p>An index that has none refuses its own items. Only if hardly anything else is left is the bulk refused as a whole, which
+ * spares a flood its long replies.
  */
 final class BulkRoom {
     /** This little is taken beside a flood of bulks, like a single write: refusing it would cost nearly as much. */
     private static final int LIGHT_BYTES = 1 << 10;
 
-    /** A bulk that is refused has been parsed about this far. */
-    private static final int LARGE_PARTS_PER_BULK = 16;
+    /** Up to this share of a bulk is hardly anything. */
+    private static final double TRIFLE = 1.0 / 16;
 
     private final Documents documents;
-    private final int largeBytes;
     private final Map<String, Integer> bytesByIndex = new HashMap<>();
+    private final Map<String, CutlineException> refusals = new HashMap<>();
+    private int allBytes;
 
-    BulkRoom(Documents documents, int bodyBytes) {
+    BulkRoom(Documents documents) {
         this.documents = documents;
-        largeBytes = Math.max(LIGHT_BYTES, bodyBytes / LARGE_PARTS_PER_BULK);
     }
 
-    /** Counts an item, and asks as soon as its index's part has become large. */
     void count(String index, int bytes) {
-        int sum = bytesByIndex.merge(index, bytes, Integer::sum);
-        if (sum > largeBytes && sum - bytes <= largeBytes) {
-            documents.requireRoom(index);
-        }
+        bytesByIndex.merge(index, bytes, Integer::sum);
+        allBytes += bytes;
     }
 
-    void requireForLargeParts() {
+    /** Once all items are counted. Throws OVERLOADED if the whole bulk is refused. */
+    void ask() {
+        int lightBytes = bytesByIndex.values().stream()
+                .filter(bytes -> bytes <= LIGHT_BYTES)
+                .reduce(0, Integer::sum);
+        // A bulk may be made of nothing but light parts, for many indices.
+        boolean sparesLight = lightBytes <= Math.max(LIGHT_BYTES, allBytes * TRIFLE);
         bytesByIndex.forEach((index, bytes) -> {
-            if (bytes > largeBytes) {
-                documents.requireRoom(index);
+            if (bytes > LIGHT_BYTES || !sparesLight) {
+                askFor(index);
             }
         });
+        if (refusals.keySet().stream().mapToDouble(this::shareOf).sum() >= 1 - TRIFLE) {
+            throw refusals.values().iterator().next();
+        }
     }
 
-    void requireIfSmallPart(String index) {
-        int bytes = bytesByIndex.get(index);
-        if (bytes > LIGHT_BYTES && bytes <= largeBytes) {
+    private void askFor(String index) {
+        try {
             documents.requireRoom(index);
+        } catch (CutlineException refusal) {
+            refusals.put(index, refusal);
         }
+    }
+
+    /** Throws OVERLOADED if this index had no room. */
+    void require(String index) {
+        if (refusals.containsKey(index)) {
+            throw refusals.get(index);
+        }
+    }
+
+    double shareOf(String index) {
+        return (double) bytesByIndex.get(index) / allBytes;
     }
 }

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,8 +73,8 @@ class BulkEndpointTest {
     }
 
     @Test
-    void aBulkIsRefusedWhereverItsManyItemsForAFloodedIndexLie() {
-        for (int before : List.of(0, 1, 500)) {
+    void aBulkThatIsNearlyAllForAFloodedIndexIsRefusedWhateverComesFirst() {
+        for (int before : List.of(0, 1, 30)) {
             assertThatThrownBy(() -> statuses(items("calm", before) + items("flooded", 500)))
                     .isInstanceOfSatisfying(
                             CutlineException.class,
@@ -85,6 +87,22 @@ class BulkEndpointTest {
         List<String> statuses = statuses(items("flooded", 30) + items("calm", 1000));
         assertThat(statuses.subList(0, 30)).containsOnly("429");
         assertThat(statuses.subList(30, 1030)).containsOnly("404");
+    }
+
+    @Test
+    void aLargePartForAFloodedIndexGetsNoneOfACalmOnesItemsRefused() throws IOException {
+        List<String> statuses = statuses(items("calm", 500) + items("flooded", 500));
+        assertThat(statuses.subList(0, 500)).containsOnly("404");
+        assertThat(statuses.subList(500, 1000)).containsOnly("429");
+    }
+
+    @Test
+    void aBulkOfNothingButLightPartsIsNotTakenLikeASingleWrite() throws IOException {
+        String others =
+                IntStream.range(0, 50).mapToObj(i -> items("calm" + i, 10)).collect(Collectors.joining());
+        List<String> statuses = statuses(items("flooded", 10) + others);
+        assertThat(statuses.subList(0, 10)).containsOnly("429");
+        assertThat(statuses.subList(10, 510)).containsOnly("404");
     }
 
     @Test
