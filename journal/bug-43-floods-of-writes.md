@@ -8,26 +8,46 @@ And a group that has stopped is left out of the window, so nothing bounded what 
 
 **The fix.**
 
-- `BulkRoom` counts a bulk's bytes by index as it is parsed. An index that comes to a sixteenth of the bulk is asked at once, and again at the end, and refuses the whole. One with a smaller part refuses only its own items.
+- `BulkRoom` counts a bulk's bytes by index as it is parsed. Each index then refuses its own items, and the whole is refused if those are fifteen sixteenths of it.
 - Writes of under 8 KB in all are judged by number too. Once 1,024 are under way to an index, or 256 during a flood, one is refused if its own group has gone on answering late and has more under way than its window. A failover's backlog is
   answered all at once, so it does not count. A first version began at 256, and `ResendSimulationTest` showed that one fault after another then got ordinary writes refused.
-- When a node's `WaitingRoom` is crowded, with 1,024 writes or two thirds of `http_requests`, further items for a stopped group get 429 at once, and the rest of their bulk is written. A group whose writes have been given up on stays stopped until it answers.
+- When a node's `WaitingRoom` is crowded, with 1,024 writes (4,096 during a failover) or two thirds of `http_requests`, further items for a stopped group get 429 at once, and the rest of their bulk is written. A group whose writes have been given up on stays stopped until it answers.
 - A flood is still not declared below 2 MB under way, but that much is no longer kept during one. On slow cores it was 3 s of work, and seed 42 had a p99 of 5.7 s, where 4 are allowed.
 
 Each refusal comes before anything of that item is sent.
 
 **The tests.** `BulkEndpointTest`, and the new cases in `WriteFloodTest`. Each part of the fix was turned off, and a case failed. Two more cases hold that single writes are still taken beside a flood of bulks, and through a failover.
-Both scripts say `ok`. Seed 42 no longer collapses, but **it failed its last run**: 67 mixed bulks a second were served, of a capacity of 41, and all were answered or refused,
+Both scripts say `ok`. Seed 42 no longer collapses, but it failed its last run before writers were paced (below): 67 mixed bulks a second were served, of a capacity of 41, and all were answered or refused,
 but p99 was 5.5 s. The run before, which differed only in rules for small writes and stopped groups, passed with 3.1 s. The machine was very busy, and the capacity had been 180 on a quieter one.
 
-**The cost.** A refused bulk has had a sixteenth of it parsed, or more if the flooded index comes late in it. Items for a calm index are refused with a bulk that is largely for a flooded one.
+**The cost.** A refused bulk has had all its action lines parsed. Items for a calm index are refused with a bulk if they are under a sixteenth of it.
 Single writes can now get 429, and so can writes that would have waited out a long failover on a crowded node. No format or protocol changed.
 
-**What is left.** A flood can stall on its flushes (`flood_stalls_on_flushes.py`). The flood of writes of seed 230 was run on four cores, once before the fix and once after. Neither showed its old failure: both were served above
-the measured capacity, and all of some 830 light joins were answered. But half a minute in, 242 bulks before the fix, and 48 after, got no answer in 10 s. In thread dumps from before the fix, all three groups of the index were
-waiting, for 9 s and more, for [turns to flush](bug-22-wide-documents-end-every-start.md), in a queue with the background's flushes and the checkpoints'. A full memtable of text takes most of a lane, so they run one at a time. The window sees nothing until the memtables
-are full and the groups stop. Seed 42's slow answers may have the same cause, which was not looked into. A cure would slow writers as the memtables fill, or let more flushes run at once. Neither was tried.
+## Stalls on flushes
+
+`flood_stalls_on_flushes.py`, which is the flood of writes of seed 230 on four cores. Writers ran freely until the memtables were full, and then every group stopped for a flush. The window sees nothing before that.
+The flaw is older than [the turns to flush](bug-22-wide-documents-end-every-start.md): f5f98ea had a p99 of 4.6 s and a cut of 7.5 s. But with the turns a stopped group also queues behind other flushes, which has taken 9 s and left up to 242 bulks unanswered.
+
+**The fix.** From five eighths full, a writer pauses after each entry (`WritePace`). The pause is what its own bytes have lately taken to flush, and grows as the room shrinks. So groups go on answering, at the pace of the flushes, and the window refuses the rest.
+A shard that holds less than the average does not pause. `WritePaceTest` failed without the pauses.
+
+With it, seed 230 had no violation: p99 3.1 s, oldest cut 2.9 s, and 24 bulks a second served of a capacity of 30. The run just before it, without, did not show the long stall: 2.6 s, 4.5 s and 41 of 24, and it failed for slow bulks 5 s after the flood.
+Seed 42 passed, with the changes below too: 43 mixed bulks a second of 46, and p99 1.8 s. Each is one run, on a very busy machine. Both scripts of bug 22 still say `ok`.
+
+**The cost.** A burst that would have fitted in the last three eighths of the memtables is slowed, and so is a replica that catches up. A pause lasts at most 1 s for each shard of an entry.
+
+## What is left
+
+A flush that takes far longer than the last ones, or the first after a start, can still let the memtables fill. Requests that are served may be served in part when a flood is spread over many indices.
 
 In seed 42 all single writes were served, since four times what 32 clients send is within the real capacity. With the first version, at seven times a few were refused, and p99 was 2.1 s. At ten times, with the client
 on the nodes' cores, it stalled for seconds, opened thousands of connections, and almost nothing was served. Each connection takes a thread before any request on it can be refused, and that is not changed.
-Up to 16 bulks are always taken for a group that is slow but answers, so very large ones can still fill `http_requests`. `GET`s that wait for a lost shard are not bounded.
+Single writes are counted for each index alone, so a flood of them over many indices is held off late.
+
+**Attacked.** Someone who had not written the admission of writes broke it in five ways, in simulation. Each now has a case in `WriteFloodTest` or `BulkEndpointTest` that failed before. None was staged on real nodes: a script for the first could not keep up its own rate.
+
+- Every index always took 16 bulks and 2 MB, so a flood over 40 indices left four fifths of its writes late. Indices that fall behind together now share that. A bulk counts for each by its share, so a few clients with mixed bulks are still never refused. And parts under 1 KB are spared only if they are little together.
+- A bulk that was half for a calm index was refused whole.
+- A failover of 4 s at 700 single writes a second got 1,547 of them refused. Up to 4,096 may now wait for 5 s, and a backlog that shrinks is no flood.
+- A few huge bulks for slow groups filled `http_requests`. Once that is two thirds full, a late index is always given only two, so such bulks get 429 sooner.
+- `GET`s for a lost shard piled up without a bound. They now wait in the same room as writes, and can get 429 there.
