@@ -32,6 +32,7 @@ metadata's five voters, and the cluster was well once the paused ones went on. I
 **The survivor's held cuts.** The wrong answer needs a replica that lacks a write of the cut, and is given another under its number. A replica never takes back a write, so what it
 held of a cut before the election stays right. Twice a second `CheckedShards` notes, for each replica that is beyond doubt, the lower of its newest number and the last cut's. After an election it
 serves up to there, and no further until a new cut comes. The note is of that very replica, so one that is reopened or rebuilt has none. The test is `CutServiceTest.aReplicaThatLivesThrough…`. It changes no format or message.
+Someone else read this for a way to serve a cut that a loss had made wrong, and found none. The four scripts said `ok` on the final code. No new case was staged.
 
 **Eight terms unheard.** A lineage had only eight terms, and a mark older than those passed for sound. A group now keeps a thousand. Answers still carry eight. If those do not reach back to the ledger's mark, the assembler
 takes no numbers from that answer, and asks with its probes for the whole. Past a thousand it ends the epoch, as the group can no longer show that it lost nothing. `CutServiceTest.aLossIsNoticedAlthoughManyTerms…` failed before, with 12 terms and

@@ -27,3 +27,9 @@ singles out a leader: in simulation, with 0.1 to 5% loss everywhere, four groups
 
 **Left.** The rule takes a second or two, and longer where cores are short, since pauses hide short stalls. A long stall that comes first can still age a cut beyond 5 s. For 45 s after a node's other links have all been lossy, as among three nodes
 after the same fault at another, its count must be so high that in effect only the old rule holds. Seed 512 ran on six machines, and was not run again.
+
+**Attacked.** Someone else looked for sound nodes that lose their leads. Five processes on three cores had seven spells of 10 to 60% real loss at the assembler, and a minute and a half beside twelve busy loops. Every takeover
+was from the lossy node, no query failed, and the oldest cut was 2.8 s. The load was light, and seed 22 was not run. In 120 simulated runs, with 5 to 80% loss at each node in turn, the lossy node lost all its leads, no other lost any, and no cut aged 5 s.
+
+The test of uniform loss allows five takeovers, where two happen, and 42 without the allowance for usual stalls. Its bound is for 0.5% only: at 2% there were up to nine in two minutes, with cuts under 3 s. At 5% on every link there
+were none in those minutes, and cuts aged 5 s.

@@ -21,3 +21,8 @@ shards have had more writes since than the memtables' limit has room for at 64 b
 That was not measured. No message or format changed.
 
 **What is left.** A cut is still lost if its holder or all its replicas stay out of touch beyond those bounds. A replica that restarts has forgotten its precautions. A lease that is being renewed has no bound on its size, as before.
+
+**Attacked.** Someone else killed one of three nodes under constant updates. On heaps of 256 MB, with 4.5 million updates in six minutes, no node ended, no write was refused, and 468 queries were right, the slowest in 2.3 s. On disks of 500 MB,
+with 650 MB of updates and the node dead for four minutes, use was seen to reach 412 MB and then fell to under 290 MB, and nothing was refused. A restart beside a paused holder was not tried.
+
+`LargeClusterTest`'s 40 s are as strict as its old 20 s, which bounded the last renewal of a lease that then lasted 20 s more. It fails if relays pass nothing on. It no longer shows that a lease has arrived within 8 s, only that it arrives in time.

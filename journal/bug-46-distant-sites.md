@@ -18,3 +18,10 @@ a slow assembler that has nobody to replace it. No format or protocol changed.
 
 **Left.** At 500 ms the assembler's site gets cuts under 1.5 s old, and the other site does not, as probing, asking, publishing and dating take three round trips. `DistantSitesTest.expectedToFailTheFarSitesCutsAreFresh` shows that.
 When the distance first appears, as when the assembler moves to the other site, cuts stop for those 2 s and some more round trips. A bracket of over 2 s is still refused by a busy group.
+
+**Attacked.** Someone else asked whether one slow node can now hold up the writes of sound ones. In simulation it could not. An assembler that was 60 to 3,000 ms slow was tried, and one that was slow to each set of its peers,
+in either direction or both: no write took 250 ms. It is replaced, or its brackets go round the slow links. On five processes, with the assembler 300 to 1,500 ms slow, the slowest write to a shard led elsewhere took 0.41 s.
+
+The old test was wrong. It had faults at two nodes, which promise 6 does not cover, and its limit could be kept only by giving no cuts for as long as they lasted. The longer hold is a real cost there, and where the
+metadata has too few voters for a takeover. The replacement now keeps the old limit for delays up to 3 s, in both shapes of cluster, and for each set of slow links, and demands cuts as well. The old staging keeps it at 60 ms too.
+At its other delays writes took 202 ms more than the delay at most, so the limit has the slack that the old one had.
