@@ -15,4 +15,10 @@ A sibling: for `refresh=wait_for`, a relay that reached none of its nodes said t
 
 **Cost.** One added field, which older nodes skip. A writer that waits for a refresh waits 3 s, not 1.5, if a whole branch is silent and not yet listed as down.
 
-**What is left.** A relay that still reaches one child keeps its branch, and reaches the others by detours.
+**What is left.** A relay that reaches half of its children, or all but five, keeps its branch, and reaches the others by detours.
+
+**Attacked.** Someone who had not written the fix let a relay reach just one child. The oldest cut grew with the cluster: 1.7 s among 18 simulated nodes, 4 s among 256, and the promised 5 s were missed among 1,000.
+A relay now also counts as cut off when most of its children, and more than five, are silent. That gave 2 s among 1,000, and 2.6 s where it reached six of ten. `BadRelayTest.soDoesOneThatReachesOne…` failed before.
+A sound relay most of whose branch has died is now passed over too. The oldest cut was then 1.8 s among 256.
+
+Before that change, 120 seeds of the fault simulation on 18 and 20 nodes, with relays cut off or slowed towards their branches, tore no cut and left no node without one. With every node pausing at random for up to 0.9 s, cuts on 18 nodes were at most 3.4 s old, against 2.9 s on 16, which have no relays.

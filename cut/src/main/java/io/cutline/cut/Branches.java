@@ -33,6 +33,9 @@ final class Branches {
     /** Bounds the children of a node, however many others are late. */
     private static final int MAX_DEPUTIES = 4;
 
+    /** Ways round to so many children are found well within the time that cuts may stop for. */
+    private static final int FEW = 5;
+
     /** How long a head that returns probes its branch beside its deputy. A cut is younger than this when it is published. */
     private static final Duration HAND_OVER = Duration.ofSeconds(1);
 
@@ -147,17 +150,21 @@ final class Branches {
                         : health.peer(head).hasBeenWellFor(Peer.SETTLING.minus(HAND_OVER)));
     }
 
-    /** How long the quickest child among these nodes takes to answer, or zero if none is being probed. For any thread. */
+    /**
+     * How long the quickest child among these nodes takes to answer, or zero if none is being probed. Where many are silent, and
+     * most, the few that answer do not count, since finding ways round to the rest would take too long. For any thread.
+     */
     long onwardNanos(List<String> nodes) {
         long now = scheduler.nanoTime();
-        return nodes.stream()
+        List<Link> children = nodes.stream()
                 .filter(node ->
                         !node.equals(transport.self()) && catalog.state().isUp(node))
                 .map(links::get)
                 .filter(link -> link != null && !link.isStale(now))
-                .mapToLong(link -> link.lagNanos(now))
-                .min()
-                .orElse(0);
+                .toList();
+        List<Link> silent = children.stream().filter(Link::isSilent).toList();
+        return (silent.size() > Math.max(FEW, children.size() / 2) ? silent : children)
+                .stream().mapToLong(link -> link.lagNanos(now)).min().orElse(0);
     }
 
     private void compareRivals(Tree.Branch branch, long now) {

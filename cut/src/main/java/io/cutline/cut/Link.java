@@ -21,6 +21,7 @@ final class Link {
     private int probesSincePrompt;
 
     private volatile long lagNanos;
+    private volatile boolean silent;
     private int probesSinceAnswer;
     private int probesOutpaced;
     private int readingsCutOff;
@@ -48,6 +49,11 @@ final class Link {
         return isStale(nowNanos) ? 0 : lagNanos;
     }
 
+    /** Whether its last several probes brought no answer at all, which distance alone does not cause for long. For any thread. */
+    boolean isSilent() {
+        return silent;
+    }
+
     boolean isStale(long nowNanos) {
         return nowNanos - probedNanos > STALE_NANOS;
     }
@@ -57,6 +63,7 @@ final class Link {
             probesSinceAnswer = 0;
         }
         lagNanos = Math.max(lagNanos(nowNanos), probesSinceAnswer++ * Assembler.TICK.toNanos());
+        silent = probesSinceAnswer > LATE_PROBES;
         probedNanos = nowNanos;
         probesSincePrompt = Math.min(probesSincePrompt + 1, LATE_PROBES);
     }

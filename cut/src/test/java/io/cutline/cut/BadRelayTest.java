@@ -47,6 +47,21 @@ class BadRelayTest {
         assertCutsGoOn(Duration.ofMillis(600));
     }
 
+    /** Ways round to them all take 4 s to find here, and among 1,000 nodes longer than is promised. */
+    @Test
+    void soDoesOneThatReachesOneOfManyChildren() {
+        start(256, 16);
+        String child = branch.below().getFirst();
+        world.sim
+                .network()
+                .isolate(
+                        branch.head(),
+                        allButTheAssembler().stream()
+                                .filter(node -> !node.equals(child))
+                                .toList());
+        assertThat(SlowNodeTest.oldestCut(world, others, Duration.ofSeconds(5))).isLessThan(Duration.ofSeconds(3));
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {200, 400, 2000})
     void soDoesOneThatIsSlowToAllOthers(int millis) {
