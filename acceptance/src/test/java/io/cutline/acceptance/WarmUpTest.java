@@ -41,7 +41,7 @@ class WarmUpTest {
             cluster.stop(2);
             // What a node leaves if it ends during its replay.
             CheckedFile.write(
-                    Path.of(cluster.node(2).data(), "queries"), Samples.class, new Samples(List.of(), -1, true));
+                    Path.of(cluster.node(2).data(), "queries"), Samples.class, new Samples(List.of(), -1, true, 0));
             cluster.startNode(2);
             Path log = cluster.dir().resolve("n2.log");
             assertThat(log).content().contains("not warming up").doesNotContain("warmed up on");

@@ -24,12 +24,6 @@ final class WarmUp implements AutoCloseable {
     private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration SAVE_EVERY = Duration.ofSeconds(30);
 
-    /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
-    private static final long MILLIS_PER_QUERY = 20;
-
-    private static final long LEAST_MILLIS = 3_000;
-    private static final long MOST_MILLIS = 20_000;
-
     /** Every node of a large cluster may be a seed. */
     private static final int SEEDS_ASKED = 7;
 
@@ -37,7 +31,7 @@ final class WarmUp implements AutoCloseable {
      * What the file holds during a replay. A query that was once answered may end the process when it is run again. The next
      * start then finds this, and replays nothing, for the seeds would hand the same query back.
      */
-    private static final Samples REPLAYING = new Samples(List.of(), -1, true);
+    private static final Samples REPLAYING = new Samples(List.of(), -1, true, 0);
 
     private final ThreadScheduler thread = new ThreadScheduler("recent-queries");
     private final SqlService sql;
@@ -73,10 +67,10 @@ final class WarmUp implements AutoCloseable {
                         .exceptionally(_ -> Samples.NONE))
                 .toList()
                 .forEach(reply -> recent.adopt(reply.join()));
-        int traffic = recent.samples().traffic();
-        if (traffic > 0) {
+        Samples samples = recent.samples();
+        if (samples.traffic() > 0) {
             save(REPLAYING);
-            replay(cluster, Duration.ofMillis(Math.clamp(MILLIS_PER_QUERY * traffic, LEAST_MILLIS, MOST_MILLIS)));
+            replay(cluster, samples.timeToReplay());
         }
     }
 

@@ -20,6 +20,7 @@ public final class CpuScheduler {
     private static final String CARRIERS = "jdk.virtualThreadScheduler.parallelism";
     private static final ScopedValue<Runner> CURRENT = ScopedValue.newInstance();
     private static final ScopedValue<Boolean> KEEPING_CORE = ScopedValue.newInstance();
+    private static final ScopedValue<Boolean> UPKEEP = ScopedValue.newInstance();
     private static final ThreadFactory THREADS = Thread.ofVirtual().name("task").factory();
 
     private final int cores;
@@ -82,9 +83,15 @@ public final class CpuScheduler {
         return CURRENT.isBound() ? Optional.of(CURRENT.get().task) : Optional.empty();
     }
 
+    /** Runs work that nobody waits for on the caller's own thread. The tasks that it starts are upkeep, here and on other nodes. */
+    public static void asUpkeep(Runnable work) {
+        ScopedValue.where(UPKEEP, true).run(work);
+    }
+
     /** The priority for work that the caller starts: what upkeep asks for is upkeep too. */
     public static Priority inheritedPriority() {
-        boolean background = CURRENT.isBound() && CURRENT.get().task.priority() == Priority.BACKGROUND;
+        boolean background =
+                UPKEEP.isBound() || (CURRENT.isBound() && CURRENT.get().task.priority() == Priority.BACKGROUND);
         return background ? Priority.BACKGROUND : Priority.NORMAL;
     }
 

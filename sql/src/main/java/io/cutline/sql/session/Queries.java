@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** Starts one session's queries, and keeps track of those that are open. */
 final class Queries implements QueryResult.Owner {
@@ -77,9 +78,9 @@ final class Queries implements QueryResult.Owner {
             // Literals that were lifted are still in the tokens, and a query that has any has no other values.
             List<Expr.Literal> parameters = bound.params().subList(0, values.size());
             String zone = settings.get(Setting.TIME_ZONE);
-            Runnable answered = snapshot.report().isPresent()
-                    ? () -> host.recent().note(query.tokens(), parameters, zone)
-                    : () -> {};
+            LongConsumer answered = snapshot.report().isPresent()
+                    ? cpuNanos -> host.recent().note(query.tokens(), parameters, zone, cpuNanos)
+                    : _ -> {};
             return new QueryResult.Run(host.engine().start(bound), snapshot, answered);
         } catch (RuntimeException e) {
             snapshot.close();

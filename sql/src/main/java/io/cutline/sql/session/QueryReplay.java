@@ -2,6 +2,7 @@ package io.cutline.sql.session;
 
 import io.cutline.core.CutlineException;
 import io.cutline.core.ErrorCode;
+import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.expr.Expr;
 import io.cutline.core.rpc.Rpc;
 import io.cutline.plan.algebra.Lists;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>It runs as many as a node of the cluster did in half a minute, so a quiet cluster's nodes are hardly held up. Each shape gets
  * an equal share of the time, so a heavy one runs seldom. Only queries that were answered in full were ever noted.
+ *
+ * <p>It runs as upkeep. Its scans go to other nodes too, and those have no time to spare while they stand in for this one.
  */
 public final class QueryReplay {
     /** Asks a node what it has lately run. */
@@ -46,7 +49,7 @@ public final class QueryReplay {
     private record Shape(List<Sample> samples, int runs, long spentNanos) {}
 
     private final SqlService.Host host;
-    private final long endNanos;
+    private final Duration timeToReplay;
     private final AtomicInteger answered = new AtomicInteger();
 
     /** Those that no thread is running. */
@@ -54,10 +57,13 @@ public final class QueryReplay {
             new PriorityQueue<>(Comparator.comparingLong(Shape::spentNanos).thenComparingInt(Shape::runs));
 
     private int runsLeft;
+    private volatile long endNanos;
 
-    QueryReplay(SqlService.Host host, Samples samples, Duration limit) {
+    /** @param patience for the first answer. The time to replay counts only from then, as a cluster that is still starting gives none */
+    QueryReplay(SqlService.Host host, Samples samples, Duration patience) {
         this.host = host;
-        endNanos = host.scheduler().nanoTime() + limit.toNanos();
+        timeToReplay = samples.timeToReplay();
+        endNanos = host.scheduler().nanoTime() + patience.toNanos();
         runsLeft = Math.max(samples.traffic(), samples.all().size());
         samples.all().stream()
                 .collect(Collectors.groupingBy(Sample::shape))
@@ -69,7 +75,7 @@ public final class QueryReplay {
     int run() {
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int i = 0; i < THREADS; i++) {
-                threads.execute(this::takeTurns);
+                threads.execute(() -> CpuScheduler.asUpkeep(this::takeTurns));
             }
         }
         return answered.get();
@@ -107,7 +113,9 @@ public final class QueryReplay {
                 // One batch is enough, however long the answer.
                 session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
                         .next();
-                answered.incrementAndGet();
+                if (answered.incrementAndGet() == 1) {
+                    endNanos = host.scheduler().nanoTime() + timeToReplay.toNanos();
+                }
                 return true;
             } catch (CutlineException e) {
                 LOG.debug("A query failed when it was replayed", e);

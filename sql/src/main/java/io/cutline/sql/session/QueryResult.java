@@ -9,6 +9,7 @@ import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** A query that the engine is running. It lets go of its cut as soon as the rows end or fail. */
@@ -29,9 +30,9 @@ final class QueryResult implements Result {
     /**
      * The query at one cut.
      *
-     * @param answered is run if it reaches the end of its rows
+     * @param answered is told the CPU time, in nanoseconds, if it reaches the end of its rows
      */
-    record Run(Execution execution, Snapshot snapshot, Runnable answered) implements AutoCloseable {
+    record Run(Execution execution, Snapshot snapshot, LongConsumer answered) implements AutoCloseable {
         /** From any thread. The cut goes too, since the client of a forgotten cursor may never come back to close it. */
         void cancel(CutlineException reason) {
             try (snapshot) {
@@ -127,7 +128,7 @@ final class QueryResult implements Result {
         } while (next.isPresent() && next.get().rows() == 0);
         rerun = NO_RERUN;
         if (next.isEmpty()) {
-            run.answered().run();
+            run.answered().accept(stats().cpuNanos());
         }
         return next;
     }

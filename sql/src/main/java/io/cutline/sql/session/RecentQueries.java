@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
 
 /** The last few queries of each shape that this node has lately answered, for a {@link QueryReplay}. Thread-safe. */
 public final class RecentQueries {
@@ -19,6 +20,12 @@ public final class RecentQueries {
     private static final int MOST_SHAPES = 32;
     private static final int MOST_OF_A_SHAPE = 8;
     private static final long MOST_BYTES_EACH = 8_000;
+
+    /** Even the lightest query costs this much in cold code. */
+    private static final long LEAST_MILLIS_EACH = 20;
+
+    private static final long LEAST_REPLAY_MILLIS = 3_000;
+    private static final long MOST_REPLAY_MILLIS = 20_000;
 
     /** A query as it was run. Its constants may be private, so it goes only where documents go, and is not kept for long. */
     public record Sample(List<Token> tokens, List<Expr.Literal> parameters, String timeZone, long ranAtMillis) {
@@ -43,12 +50,28 @@ public final class RecentQueries {
     /**
      * @param traffic how many queries the node answered in half a minute, when it last had any
      * @param answered false if they are from a build that noted queries before it ran them, so that any may be fatal
+     * @param cpuMillis what the cluster spent on that traffic
      */
     public record Samples(
             List<Sample> all,
             int traffic,
-            @Added(tag = 0, skippable = true) boolean answered) {
-        public static final Samples NONE = new Samples(List.of(), 0, true);
+            @Added(tag = 0, skippable = true) boolean answered,
+            @Added(tag = 1, skippable = true) long cpuMillis) {
+        public static final Samples NONE = new Samples(List.of(), 0, true, 0);
+
+        /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
+        public Duration timeToReplay() {
+            return Duration.ofMillis(Math.clamp(busyMillis(), LEAST_REPLAY_MILLIS, MOST_REPLAY_MILLIS));
+        }
+
+        private long busyMillis() {
+            return Math.max(cpuMillis, LEAST_MILLIS_EACH * traffic);
+        }
+    }
+
+    /** The queries of one period. */
+    private record Load(int queries, long cpuNanos) {
+        static final Load NONE = new Load(0, 0);
     }
 
     private final InstantSource clock;
@@ -58,32 +81,32 @@ public final class RecentQueries {
     private final SequencedMap<Integer, Deque<Sample>> byShape = new LinkedHashMap<>(16, 0.75f, true);
 
     private long periodStartMillis;
-    private int inThisPeriod;
-    private int inLastPeriod;
+    private Load inThisPeriod = Load.NONE;
+    private Load inLastPeriod = Load.NONE;
 
     RecentQueries(InstantSource clock, Duration retention) {
         this.clock = clock;
         this.retention = retention;
     }
 
-    void note(List<Token> tokens, List<Expr.Literal> parameters, String timeZone) {
+    void note(List<Token> tokens, List<Expr.Literal> parameters, String timeZone, long cpuNanos) {
         Sample sample = new Sample(tokens, parameters, timeZone, clock.millis());
         if (retention.isPositive() && sample.size() <= MOST_BYTES_EACH) {
             int shape = sample.shape();
             synchronized (this) {
-                count(sample.ranAtMillis());
+                count(sample.ranAtMillis(), cpuNanos);
                 add(shape, sample);
             }
         }
     }
 
-    private void count(long nowMillis) {
+    private void count(long nowMillis, long cpuNanos) {
         if (Math.abs(nowMillis - periodStartMillis) > PERIOD.toMillis()) {
             periodStartMillis = nowMillis;
             inLastPeriod = inThisPeriod;
-            inThisPeriod = 0;
+            inThisPeriod = Load.NONE;
         }
-        inThisPeriod++;
+        inThisPeriod = new Load(inThisPeriod.queries + 1, inThisPeriod.cpuNanos + cpuNanos);
     }
 
     private void add(int shape, Sample sample) {
@@ -102,10 +125,10 @@ public final class RecentQueries {
         List<Sample> young = others.all().stream().filter(this::isYoung).toList();
         if (others.answered()
                 && !young.isEmpty()
-                && others.traffic() > samples().traffic()) {
+                && others.busyMillis() > samples().busyMillis()) {
             byShape.clear();
             young.forEach(sample -> add(sample.shape(), sample));
-            inThisPeriod = others.traffic();
+            inThisPeriod = new Load(others.traffic(), TimeUnit.MILLISECONDS.toNanos(others.cpuMillis()));
         }
     }
 
@@ -116,8 +139,9 @@ public final class RecentQueries {
                 ? Samples.NONE
                 : new Samples(
                         byShape.values().stream().flatMap(Deque::stream).toList(),
-                        Math.max(inThisPeriod, inLastPeriod),
-                        true);
+                        Math.max(inThisPeriod.queries, inLastPeriod.queries),
+                        true,
+                        TimeUnit.NANOSECONDS.toMillis(Math.max(inThisPeriod.cpuNanos, inLastPeriod.cpuNanos)));
     }
 
     private boolean isYoung(Sample sample) {

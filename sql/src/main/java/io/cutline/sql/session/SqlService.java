@@ -70,7 +70,7 @@ public final class SqlService implements Sessions {
     }
 
     /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. */
-    public int replay(Duration limit) {
+    public int replay(Duration patience) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
@@ -82,6 +82,6 @@ public final class SqlService implements Sessions {
                 new RecentQueries(host.clock(), Duration.ZERO),
                 new Activity(host.scheduler()::nanoTime),
                 host.caller());
-        return new QueryReplay(unnoted, host.recent().samples(), limit).run();
+        return new QueryReplay(unnoted, host.recent().samples(), patience).run();
     }
 }

@@ -55,6 +55,8 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
     Instant now = Instant.parse("2025-01-01T00:00:00Z");
+    volatile long nanoTime;
+    Duration cpuOfAQuery = Duration.ZERO;
     boolean cutsStall;
     boolean rowsStall;
     boolean catalogLags;
@@ -242,7 +244,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
             @Override
             public Stats stats() {
-                return new Stats(0, Map.of(), 0, 0, 0, 0);
+                return Stats.NONE.plusCpu(cpuOfAQuery.toNanos());
             }
 
             @Override
@@ -265,7 +267,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     @Override
     public long nanoTime() {
-        return 0;
+        return nanoTime;
     }
 
     @Override

@@ -1,0 +1,72 @@
+package io.cutline.sql.session;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cutline.core.cpu.CpuScheduler;
+import io.cutline.core.cpu.Priority;
+import io.cutline.sql.Result;
+import io.cutline.sql.Session;
+import io.cutline.sql.session.RecentQueries.Samples;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+/** All queries are of one shape, so they are replayed one at a time, on a clock that only they move. */
+class QueryReplayTest {
+    private final FakeNode returning = new FakeNode();
+    private final SqlService service = returning.service();
+
+    /** What a node would hand on after it has answered so many queries. */
+    private static Samples after(int queries, Duration cpuEach) {
+        FakeNode node = new FakeNode();
+        node.cpuOfAQuery = cpuEach;
+        SqlService its = node.service();
+        try (Session session = its.open(Map.of())) {
+            for (int i = 0; i < queries; i++) {
+                try (Result result = session.run("SELECT count(*) FROM orders").next()) {
+                    assertThat(result.next()).isEmpty();
+                }
+            }
+        }
+        var codec = QueryReplay.RECENT.reply();
+        return codec.decode(codec.encode(its.recentQueries().samples()));
+    }
+
+    private int replay(Duration first, Duration eachOther) {
+        returning.whileBinding =
+                () -> returning.nanoTime += (returning.queries.isEmpty() ? first : eachOther).toNanos();
+        return service.replay(service.recentQueries().samples().timeToReplay());
+    }
+
+    @Test
+    void theWaitForTheClustersFirstAnswerIsNotTakenFromTheReplay() {
+        service.recentQueries().adopt(after(20, ofMillis(1)));
+        assertThat(replay(ofMillis(2950), ofMillis(100))).isEqualTo(20);
+    }
+
+    @Test
+    void aClusterThatIsBusyWithFewQueriesIsReplayedForAsLongAsOneWithMany() {
+        service.recentQueries().adopt(after(30, ofMillis(500)));
+        service.recentQueries().adopt(after(40, ofMillis(1)));
+        assertThat(replay(ofMillis(500), ofMillis(500))).isEqualTo(30);
+    }
+
+    @Test
+    void howeverBusyTheClusterTheReplayEnds() {
+        service.recentQueries().adopt(after(100, ofSeconds(1)));
+        assertThat(replay(ofSeconds(1), ofSeconds(1))).isEqualTo(1 + 20);
+    }
+
+    @Test
+    void aReplayTakesNoCoreFromTheQueriesOfOtherNodes() {
+        service.recentQueries().adopt(after(3, ofMillis(1)));
+        List<Priority> priorities = new CopyOnWriteArrayList<>();
+        returning.whileBinding = () -> priorities.add(CpuScheduler.inheritedPriority());
+        service.replay(ofSeconds(1));
+        assertThat(priorities).hasSize(3).containsOnly(Priority.BACKGROUND);
+    }
+}
