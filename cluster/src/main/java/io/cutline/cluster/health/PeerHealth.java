@@ -159,6 +159,11 @@ public final class PeerHealth {
         return scheduler.nanoTime() - lostNanos >= Peer.SETTLING.toNanos();
     }
 
+    /** Whether some node is away, or has not been back for long. The others then do its work, and help it to catch up. */
+    public boolean anyIsOnProbation() {
+        return peers.values().stream().anyMatch(peer -> !peer.hasBeenWellFor(Peer.PROBATION));
+    }
+
     /** Whether more than a few nodes, and most of those in use, are late with probes. Then the fault is likely to be here. */
     public boolean mostAreLate() {
         List<Peer> inUse = peers.values().stream().filter(Peer::isInUse).toList();

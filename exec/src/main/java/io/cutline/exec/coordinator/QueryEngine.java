@@ -75,7 +75,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 host.scheduler(),
                 cpu::delay,
                 () -> big.waiting() > 0,
-                ColdStart.ofFreshNode());
+                ColdStart.ofFreshNode(host.health()::anyIsOnProbation));
         coordinator = new Coordinator(
                 host,
                 settings,
