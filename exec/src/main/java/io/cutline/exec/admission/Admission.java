@@ -26,7 +26,7 @@ public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A query of this much CPU is long however fast it ran, or it would change lanes each time its window made it fast. */
-    private static final long LONG_CPU_NANOS = Duration.ofMillis(200).toNanos();
+    static final long LONG_CPU_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);

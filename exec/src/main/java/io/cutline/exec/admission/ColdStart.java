@@ -7,9 +7,9 @@ import java.util.function.BooleanSupplier;
 /**
  * A node whose code is not yet compiled falls behind a load that it will serve with ease a few seconds later. So the first time
  * that queries queue on a fresh node, those whose wait is up begin beyond the window, and are slow instead of refused. The same
- * goes for the backlog that an outage leaves, and for one that the usual load leaves while another node is away or catches
- * up. A real flood looks just the same at first, so this is bounded in work, and goes on
- * beyond its first seconds only until the queue has emptied or that bound is met. For the holder of {@link Admission}'s lock.
+ * goes for the backlog that an outage leaves, and for one of the {@link UsualLoad} while another node is away or catches up. A real
+ * flood looks just the same at first, so this is bounded in work, and goes on beyond its first seconds only until the queue has
+ * emptied or a query is refused. For the holder of {@link Admission}'s lock.
  */
 public final class ColdStart {
     private static final int WARM_AFTER_QUERIES = 2000;
@@ -103,12 +103,12 @@ public final class ColdStart {
     /** A load that has lately been refused was too much already, however usual it has become. */
     private boolean isDueToRecovery(Ticket ticket, long nowNanos) {
         return (refusedNanos.isEmpty() || nowNanos - refusedNanos.getAsLong() > LASTS_NANOS)
-                && usualLoad.includes(ticket.shape)
+                && usualLoad.includes(ticket)
                 && recovering.getAsBoolean();
     }
 
     private boolean isStillRecovery(Ticket ticket, long nowNanos) {
-        return usualLoad.includes(ticket.shape) && nowNanos - queuedNanos.orElseThrow() <= MOST_FOR_RECOVERY_NANOS;
+        return usualLoad.includes(ticket) && nowNanos - queuedNanos.orElseThrow() <= MOST_FOR_RECOVERY_NANOS;
     }
 
     private boolean isBearable(int running, long nowNanos) {

@@ -13,13 +13,13 @@ final class UsualLoad {
     private static final double LATELY_NANOS = Duration.ofSeconds(20).toNanos();
     private static final double MOST_GROWTH = 1.5;
 
-    /** So many more may come by chance, however rare they are. */
+    /** So many more may come by chance, however rare they are. As many heavy ones would be a flood, and new ones may be heavy. */
     private static final int BY_CHANCE = 4;
 
     /** Two counts, which fade at different speeds. */
-    private record Arrivals(double now, double lately, long atNanos) {
+    private record Arrivals(double now, double lately, long firstNanos, long atNanos) {
         static Arrivals one(long atNanos) {
-            return new Arrivals(1, 1, atNanos);
+            return new Arrivals(1, 1, atNanos, atNanos);
         }
 
         Arrivals plus(Arrivals later) {
@@ -27,11 +27,16 @@ final class UsualLoad {
             return new Arrivals(
                     now * Math.exp(-sinceNanos / NOW_NANOS) + later.now,
                     lately * Math.exp(-sinceNanos / LATELY_NANOS) + later.lately,
+                    firstNanos,
                     later.atNanos);
         }
 
-        boolean areUsual() {
-            return now <= BY_CHANCE + MOST_GROWTH * lately * NOW_NANOS / LATELY_NANOS;
+        boolean areNew() {
+            return atNanos - firstNanos < LATELY_NANOS;
+        }
+
+        boolean areUsual(int spare) {
+            return now <= spare + MOST_GROWTH * lately * NOW_NANOS / LATELY_NANOS;
         }
     }
 
@@ -39,7 +44,7 @@ final class UsualLoad {
     private final Cache<Integer, Arrivals> byShape =
             CacheBuilder.newBuilder().maximumSize(Admission.SHAPES_KEPT).build();
 
-    private Arrivals all = new Arrivals(0, 0, 0);
+    private Arrivals all = new Arrivals(0, 0, 0, 0);
 
     void note(int shape, long nowNanos) {
         Arrivals one = Arrivals.one(nowNanos);
@@ -47,8 +52,10 @@ final class UsualLoad {
         byShape.asMap().merge(shape, one, Arrivals::plus);
     }
 
-    boolean includes(int shape) {
-        Arrivals alike = byShape.getIfPresent(shape);
-        return alike != null && alike.areUsual() && all.areUsual();
+    boolean includes(Ticket ticket) {
+        Arrivals alike = byShape.getIfPresent(ticket.shape);
+        return alike != null
+                && alike.areUsual(alike.areNew() || ticket.expectedNanos > Admission.LONG_CPU_NANOS ? 1 : BY_CHANCE)
+                && all.areUsual(BY_CHANCE);
     }
 }

@@ -59,9 +59,9 @@ class RecoveryBacklogTest {
         });
     }
 
-    /** Queries of 3 s are a flood at under three a second for each node. So few look like chance, and some are let in. */
+    /** Queries of 3 s are a flood at under three a second for each node. The first of them may pass for usual. */
     @ParameterizedTest
-    @CsvSource({"1, 30, 1.1", "9, 400, 1.1", "9, 3000, 2"})
+    @CsvSource({"1, 30, 1.1", "9, 400, 1.1", "9, 3000, 1.5"})
     void aFloodIsRefusedAllTheSame(int shape, int cpuMillis, double timesSlower) {
         Seeds.run(2, 10, seed -> {
             Kind flood = new Kind(shape, 1, cpuMillis);

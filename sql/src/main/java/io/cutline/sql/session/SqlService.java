@@ -69,7 +69,7 @@ public final class SqlService implements Sessions {
         return host.recent();
     }
 
-    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. */
+    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. It gives up if none is in this time. */
     public int replay(Duration patience) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
