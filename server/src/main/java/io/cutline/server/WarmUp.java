@@ -74,13 +74,13 @@ final class WarmUp implements AutoCloseable {
         }
     }
 
-    private void replay(ClusterNode cluster, Duration limit) {
+    private void replay(ClusterNode cluster, Duration patience) {
         long startNanos = thread.nanoTime();
-        cluster.joined()
-                .copy()
-                .completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS)
+        boolean joined = cluster.joined()
+                .thenApply(_ -> true)
+                .completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
-        int answered = sql.replay(limit.minusNanos(thread.nanoTime() - startNanos));
+        int answered = joined ? sql.replay(QueryReplay.LONGEST.minusNanos(thread.nanoTime() - startNanos)) : 0;
         LOG.info(
                 "warmed up on {} recent queries in {} ms",
                 answered,

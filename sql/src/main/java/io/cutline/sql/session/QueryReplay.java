@@ -39,6 +39,9 @@ public final class QueryReplay {
     public static final Rpc<Rpc.Empty, Samples> RECENT =
             Rpc.of("sql.recent", Rpc.Lane.QUERY, Rpc.Empty.class, Samples.class);
 
+    /** A node that starts keeps its clients out for no longer than this. */
+    public static final Duration LONGEST = Duration.ofSeconds(20);
+
     private static final Logger LOG = LoggerFactory.getLogger(QueryReplay.class);
     private static final int THREADS = 4;
 
@@ -49,6 +52,7 @@ public final class QueryReplay {
     private record Shape(List<Sample> samples, int runs, long spentNanos) {}
 
     private final SqlService.Host host;
+    private final long limitNanos;
     private final Duration timeToReplay;
     private final AtomicInteger answered = new AtomicInteger();
 
@@ -57,13 +61,13 @@ public final class QueryReplay {
             new PriorityQueue<>(Comparator.comparingLong(Shape::spentNanos).thenComparingInt(Shape::runs));
 
     private int runsLeft;
-    private volatile long endNanos;
+    private volatile long sinceNanos;
 
-    /** @param patience for the first answer. The time to replay counts only from then, as a cluster that is still starting gives none */
-    QueryReplay(SqlService.Host host, Samples samples, Duration patience) {
+    QueryReplay(SqlService.Host host, Samples samples, Duration limit) {
         this.host = host;
         timeToReplay = samples.timeToReplay();
-        endNanos = host.scheduler().nanoTime() + patience.toNanos();
+        sinceNanos = host.scheduler().nanoTime();
+        limitNanos = sinceNanos + limit.toNanos();
         runsLeft = Math.max(samples.traffic(), samples.all().size());
         samples.all().stream()
                 .collect(Collectors.groupingBy(Sample::shape))
@@ -114,7 +118,8 @@ public final class QueryReplay {
                 session.execute(query, Lists.map(sample.parameters(), Expr.Literal::value))
                         .next();
                 if (answered.incrementAndGet() == 1) {
-                    endNanos = host.scheduler().nanoTime() + timeToReplay.toNanos();
+                    // A cluster that is still starting answers nothing, so the time until now has warmed nothing.
+                    sinceNanos = host.scheduler().nanoTime();
                 }
                 return true;
             } catch (CutlineException e) {
@@ -129,6 +134,8 @@ public final class QueryReplay {
     }
 
     private long leftMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(endNanos - host.scheduler().nanoTime());
+        long nowNanos = host.scheduler().nanoTime();
+        return TimeUnit.NANOSECONDS.toMillis(
+                Math.min(limitNanos - nowNanos, sinceNanos + timeToReplay.toNanos() - nowNanos));
     }
 }

@@ -25,7 +25,6 @@ public final class RecentQueries {
     private static final long LEAST_MILLIS_EACH = 20;
 
     private static final long LEAST_REPLAY_MILLIS = 3_000;
-    private static final long MOST_REPLAY_MILLIS = 20_000;
 
     /** A query as it was run. Its constants may be private, so it goes only where documents go, and is not kept for long. */
     public record Sample(List<Token> tokens, List<Expr.Literal> parameters, String timeZone, long ranAtMillis) {
@@ -61,7 +60,7 @@ public final class RecentQueries {
 
         /** The busier the cluster, the longer the queue that a cold node would cause, and the longer it may keep its clients out. */
         public Duration timeToReplay() {
-            return Duration.ofMillis(Math.clamp(busyMillis(), LEAST_REPLAY_MILLIS, MOST_REPLAY_MILLIS));
+            return Duration.ofMillis(Math.clamp(busyMillis(), LEAST_REPLAY_MILLIS, QueryReplay.LONGEST.toMillis()));
         }
 
         private long busyMillis() {

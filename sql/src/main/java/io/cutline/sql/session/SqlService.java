@@ -69,8 +69,8 @@ public final class SqlService implements Sessions {
         return host.recent();
     }
 
-    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. It gives up if none is in this time. */
-    public int replay(Duration patience) {
+    /** Runs a {@link QueryReplay} of the recent queries, and says how many were answered. */
+    public int replay(Duration limit) {
         // Replayed queries are not noted, or they would never grow old.
         Host unnoted = new Host(
                 host.catalog(),
@@ -82,6 +82,6 @@ public final class SqlService implements Sessions {
                 new RecentQueries(host.clock(), Duration.ZERO),
                 new Activity(host.scheduler()::nanoTime),
                 host.caller());
-        return new QueryReplay(unnoted, host.recent().samples(), patience).run();
+        return new QueryReplay(unnoted, host.recent().samples(), limit).run();
     }
 }

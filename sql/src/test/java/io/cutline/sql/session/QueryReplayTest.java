@@ -39,7 +39,7 @@ class QueryReplayTest {
     private int replay(Duration first, Duration eachOther) {
         returning.whileBinding =
                 () -> returning.nanoTime += (returning.queries.isEmpty() ? first : eachOther).toNanos();
-        return service.replay(service.recentQueries().samples().timeToReplay());
+        return service.replay(QueryReplay.LONGEST);
     }
 
     @Test
@@ -58,7 +58,7 @@ class QueryReplayTest {
     @Test
     void howeverBusyTheClusterTheReplayEnds() {
         service.recentQueries().adopt(after(100, ofSeconds(1)));
-        assertThat(replay(ofSeconds(1), ofSeconds(1))).isEqualTo(1 + 20);
+        assertThat(replay(ofSeconds(1), ofSeconds(1))).isEqualTo(20);
     }
 
     @Test
