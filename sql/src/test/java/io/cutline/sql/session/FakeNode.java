@@ -55,7 +55,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     final AtomicInteger leases = new AtomicInteger();
     final AtomicInteger executions = new AtomicInteger();
     Instant now = Instant.parse("2025-01-01T00:00:00Z");
-    volatile long nanoTime;
+    long nanoTime;
     Duration cpuOfAQuery = Duration.ZERO;
     boolean cutsStall;
     boolean rowsStall;
