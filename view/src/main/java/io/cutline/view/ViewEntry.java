@@ -56,6 +56,9 @@ final class ViewEntry {
     private final ViewOwner owner;
     private final Plan plan;
 
+    /** For its key and plan, which stay when the view is dropped. */
+    private final Memory charge;
+
     /** Fair, since those who came earlier have the older cuts. */
     private final ReentrantLock lock = new ReentrantLock(true);
 
@@ -72,8 +75,9 @@ final class ViewEntry {
     private long nextBuildNanos;
     private boolean closed;
 
-    ViewEntry(ViewOwner owner, Engine.Query query) {
+    ViewEntry(ViewOwner owner, Engine.Query query, Memory charge) {
         this.owner = owner;
+        this.charge = charge;
         plan = query.plan();
         askedNanos = owner.clock.nanoTime();
         nextBuildNanos = askedNanos;
@@ -263,6 +267,10 @@ final class ViewEntry {
         return now == null ? reading : now.numbers();
     }
 
+    boolean holdsMemory() {
+        return !numbers().isEmpty() || charge.used() > 0;
+    }
+
     /** Never waits. */
     boolean closeIfUnusedFor(Duration time) {
         if (owner.clock.nanoTime() - askedNanos < time.toNanos() || lock.isHeldByCurrentThread() || !lock.tryLock()) {
@@ -270,6 +278,7 @@ final class ViewEntry {
         }
         try {
             drop();
+            charge.close();
             closed = true;
             return true;
         } finally {

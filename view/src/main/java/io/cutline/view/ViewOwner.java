@@ -19,6 +19,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +28,12 @@ import java.util.concurrent.Semaphore;
 /** The answers that this node keeps, and the changefeeds that they follow. Thread-safe. */
 final class ViewOwner {
     private static final int MOST_ENTRIES = 4096;
+
+    /** Up to this, the number of entries bounds what their keys and plans take. A longer key is charged. */
+    private static final int MOST_UNCHARGED_KEY_BYTES = 2048;
+
+    /** For the key and its plan, whose small constants take several times as much on the heap as written out. */
+    private static final long CHARGE_PER_KEY_BYTE = 8;
 
     /** A node that becomes the owner of many queries at once builds their views a few at a time, as they are asked again. */
     private static final int MOST_BUILDS = 2;
@@ -77,16 +84,29 @@ final class ViewOwner {
     private void answer(ViewRequest repeat, CompletableFuture<ViewRequest.Reply> reply) {
         try {
             ByteBuffer key = new BoundQuery(repeat.query()).key();
-            ViewEntry entry = entries.size() < MOST_ENTRIES
-                    ? entries.computeIfAbsent(key, _ -> new ViewEntry(this, repeat.query()))
-                    : entries.get(key);
-            reply.complete(
-                    entry == null
-                            ? new ViewRequest.Declined("it keeps too many answers")
-                            : entry.answer(repeat, reply));
+            reply.complete(Optional.ofNullable(entries.get(key))
+                    .or(() -> admit(key, repeat))
+                    .map(entry -> entry.answer(repeat, reply))
+                    .orElse(new ViewRequest.Declined("it keeps too many answers")));
         } catch (RuntimeException | Error e) {
             reply.completeExceptionally(CutlineException.of(e));
         }
+    }
+
+    /** The charge comes first, since it may drop other entries. */
+    private Optional<ViewEntry> admit(ByteBuffer key, ViewRequest repeat) {
+        long bytes = key.capacity() > MOST_UNCHARGED_KEY_BYTES ? CHARGE_PER_KEY_BYTE * key.capacity() : 0;
+        Memory charge = memory.part();
+        if (entries.size() >= MOST_ENTRIES || (bytes > 0 && !(hasRoomFor((double) bytes) && charge.tryKeep(bytes)))) {
+            return Optional.empty();
+        }
+        ViewEntry entry = new ViewEntry(this, repeat.query(), charge);
+        ViewEntry earlier = entries.putIfAbsent(key, entry);
+        if (earlier != null) {
+            charge.close();
+            return Optional.of(earlier);
+        }
+        return Optional.of(entry);
     }
 
     private void count(ViewRequest.Reply reply) {
@@ -120,7 +140,7 @@ final class ViewOwner {
         long goal = settings.pool().usedBytes() - bytes;
         entries.values()
                 .removeIf(entry -> settings.pool().usedBytes() > goal
-                        && !entry.numbers().isEmpty()
+                        && entry.holdsMemory()
                         && entry.closeIfUnusedFor(Duration.ZERO));
         if (settings.pool().usedBytes() > goal) {
             sweep();

@@ -103,6 +103,24 @@ class ViewTest {
     }
 
     @Test
+    void aQueryWithALongConstantIsChargedForItAndKeptOnlyIfThereIsRoom() throws IOException {
+        start(new ViewSettings(4 << 20, 4, true));
+        Plan fits = countBelow("x".repeat(100_000));
+        ask(fits);
+        assertThat(ask(fits).reuse()).isEqualTo(Reuse.BUILT);
+        assertThat(cluster.viewBytes()).isGreaterThan(200_000);
+
+        Plan tooLong = countBelow("x".repeat(3 << 20));
+        ask(tooLong);
+        assertThat(ask(tooLong).reuse()).isEqualTo(Reuse.NONE);
+    }
+
+    private static Plan countBelow(String text) {
+        Expr below = Exprs.compare(Op.LT, new Expr.Ref(0, Type.TEXT), new Expr.Literal(Type.TEXT, text));
+        return Plans.count(new Plan.Filter(Plans.scan("suppliers", 50), below));
+    }
+
+    @Test
     void anAnswerThatLiesIdleIsChargedUntilItHasGoneToDisk() throws IOException {
         start();
         Plan notes = createNotes(10_000);
