@@ -113,7 +113,8 @@ public final class Budget {
         public void send(Client to, Object message) {
             long bytes =
                     message instanceof ByteBufHolder piece ? piece.content().readableBytes() : 0;
-            waitedNanos = Math.max(0, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
+            // Some is earned in advance, since a socket takes its bytes in bursts of over a megabyte.
+            waitedNanos = Math.max(-SLOW_NANOS, waitedNanos - FORGIVEN_NANOS_PER_BYTE * bytes);
             boolean waits = to.isSending() && startWaiting(to::drop);
             try {
                 to.send(message);

@@ -107,6 +107,20 @@ class HttpProtocolTest {
         }
     }
 
+    /** The node sees nothing of a client's reading until a third of the socket's buffer is free, which may be over a megabyte. */
+    @Test
+    void aClientThatHasReadMuchKeepsItsReplyWhileTheSocketDrains() throws IOException {
+        clock = () -> 0;
+        post("/long", "x".repeat(400 << 10));
+        assertThat(socket.getInputStream().readNBytes(2 << 20).length).isEqualTo(2 << 20);
+        // The delay lets the node fill the socket. Passing does not depend on it.
+        await().pollDelay(Duration.ofMillis(500)).until(() -> budget.usedBytes() > 0);
+        clock = Duration.ofMillis(1500)::toNanos;
+        try (Budget.Share other = budget.newShare()) {
+            assertThatThrownBy(() -> other.grow(900 << 10)).hasMessageContaining("try again");
+        }
+    }
+
     @Test
     void pipelinedRepliesKeepTheirOrderThoughSomeAreErrors() throws IOException {
         post("/wait", "x");
