@@ -19,4 +19,7 @@ The three scripts said `ok`, once each. The union, the nested subqueries and the
 
 **Cost.** Two new limits, far from ordinary work. A computed text of over 1,024 characters, such as `$1 || '%'`, is computed while the query runs, and a shard cannot look it up as a constant. Not measured.
 
-**Left.** The key under which an owner keeps a view writes out each use of a constant, uncharged. It is made only for a query that has already run.
+The key of a view, which writes out each use of a constant, is [bug 32](bug-32-memory-charged-to-nothing.md).
+
+**Attacked.** Someone who had not written the fix tried what is no longer folded, on a real node: computed texts of about 3,000 characters under `=`, `IN`, `LIKE`, `match`, `CASE`, `LIMIT` and `_id`, and a number of 3,000 digits.
+Each gave the right answer. The other five parts of the fix were not attacked.

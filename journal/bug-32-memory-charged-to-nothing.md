@@ -11,6 +11,12 @@ a node of 512 MB with `OutOfMemoryError`. The cause, from reading the code: `Bou
 A query whose constants, counted at each use, pass 8 MB gets no view, and runs in full each time, which is all that it costs.
 `BoundQueryTest` failed without that, and the script now says `ok`. With the constants in `WHERE` on three nodes, the query gets 53200 and no node ends.
 
+**Attacked.** Someone who had not written that fix broke it. It bounded one key, but an owner keeps up to 4,096 keys and their plans for 90 s. In `keys_of_many_views_end_node.py`, queries that come one at a time,
+each just under the bound and asked twice, ended a node of 512 MB at the 39th. So did 60 clients at once.
+
+A key of over 2 KB is now charged to the views' memory, eight times over for the sake of its plan, and is dropped when that memory is wanted. A query whose key finds no room runs in full, which is the cost.
+`ViewTest.aQueryWithALongConstant…` failed without that, and the node now lives through both attacks. The factor is an estimate. A key that is being written, or sent to its owner, is still uncharged, and several nodes were not tried.
+
 ## Memtables that scans hold
 
 `slow_scans_hold_memtables.py` starts a slow scan after every 16 MB of writes. Each kept the memtables that it began with, and the sixteenth ended a node of 256 MB and 12 cores. A node of 512 MB with one shard lived,

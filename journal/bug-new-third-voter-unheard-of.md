@@ -18,3 +18,7 @@ Each takes two faults, in a group of two voters, so promise 6 is not touched.
 
 **Attacked.** Someone who had not written the fix found it incomplete in two ways, and both are mended. It did not wait for a newcomer whose move was given up, and giving up is just what the planner does when a newcomer is down.
 Nor did it wait for one while the metadata still listed three members. `GivenUpMoveStory` now gives moves up at any step, under all the other faults. It passed 4,000 seeds, but 200 did not find this bug without the fix. None of this was staged with real processes.
+
+A third person then tried upkeep on real processes, with a node killed and restarted after most steps: growing from one node to three, replicas from one to two and back, a drain, and a newcomer that was killed in mid-move and forgotten.
+Nothing waited. The wait showed only when the newcomer was killed and one of the two voters was restarted at once. That stopped the metadata as well, and the two overrides brought back all 3,000 documents.
+`GivenUpNewcomerTest` shows the wait and the override on real replicas, and fails if `ManagedReplica` leaves the given-up nodes out.
