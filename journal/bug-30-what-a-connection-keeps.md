@@ -41,3 +41,6 @@ and `DoorTest.headsThatNeverEndAreBoundedInTotalAndTheLargestGoFirst` failed wit
 **Cost.** While the new budget is full, a statement of over 2 KB gets 53000 and loses its connection, as a long one always did. Speed was not measured. No format or protocol changed.
 
 **Left.** Buffers outside the heap are bounded for each connection only: one read that a statement has yet to get to, what a client does not read, and TLS's. An HTTP connection has a thread, and keeps a buffer as large as its longest head.
+
+**Attacked again.** Someone who had not written this looked for ordinary work that it refuses. 900 connections each sent a statement of 64,000 bytes to a node of 1 GB before any answer was read, and all were answered. So were
+300 statements sent before one Sync.

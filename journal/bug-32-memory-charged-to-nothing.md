@@ -49,3 +49,6 @@ None of these fixes changed a format or a protocol. The two new bounds lie in th
 
 `HungryTest` now also sends connections that stop halfway, colliding keywords and words, and slow scans and look-ups on the index that is being written. The requests that a seed sent before are the same.
 With `-Dhungry.seed=9001 -Dhungry.rounds=100 -Dhungry.connections=1500` it passed, in ten minutes on three busy cores. The old failure came once in 400 rounds, so that alone does not show that it is gone.
+
+**Attacked.** Someone who had not written these fixes ran six slow sorts with a limit and aggregates on a node of 256 MB, while wide writes had its memtables flushed. All were right, but nothing showed whether a page had
+started over. By reading, a sort's bound outlives a page that is thrown away and still holds, and only a projection follows the chain of writes.

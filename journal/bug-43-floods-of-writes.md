@@ -42,7 +42,7 @@ A flush that takes far longer than the last ones, or the first after a start, ca
 
 In seed 42 all single writes were served, since four times what 32 clients send is within the real capacity. With the first version, at seven times a few were refused, and p99 was 2.1 s. At ten times, with the client
 on the nodes' cores, it stalled for seconds, opened thousands of connections, and almost nothing was served. Each connection takes a thread before any request on it can be refused, and that is not changed.
-Single writes are counted for each index alone, so a flood of them over many indices is held off late.
+Single writes are counted for each index alone, so a flood of them over many indices is held off late (`WriteFloodTest.expectedToFailSingleWrites…`).
 
 **Attacked.** Someone who had not written the admission of writes broke it in five ways, in simulation. Each now has a case in `WriteFloodTest` or `BulkEndpointTest` that failed before. None was staged on real nodes: a script for the first could not keep up its own rate.
 

@@ -262,6 +262,18 @@ class WriteFloodTest {
         assertThat(flood.waits.size()).isGreaterThan(capacity * 15 * indicesPerBulk * 8 / 10);
     }
 
+    /** What is left of bug 43. Each index takes its own 1,024 before it refuses any. */
+    @Test
+    void expectedToFailSingleWritesThatAreSpreadOverManyIndicesAreAllTakenAndManyAreLate() {
+        slowness = 5;
+        Tally flood = offer(4 * 2 * WRITES_PER_SECOND_OF_A_GROUP / slowness, 4, tally -> {
+            IndexInfo index = MANY.get(sim.random().nextInt(MANY.size()));
+            write(index, List.of(new Write.Create("id" + tally.sent, new byte[20])), 1, tally);
+        });
+        sim.run(Duration.ofSeconds(4));
+        assertThat(flood.answeredWithin(Duration.ofSeconds(4)) + flood.refused).isLessThan(flood.sent / 2);
+    }
+
     @Test
     void aFewClientsThatEachWaitForTheirBulkToManySlowIndicesGetNothingRefused() {
         slowness = 20;
