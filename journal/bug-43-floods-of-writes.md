@@ -31,12 +31,15 @@ The flaw is older than [the turns to flush](bug-22-wide-documents-end-every-star
 **The fix.** From five eighths full, a writer pauses after each entry (`WritePace`). The pause is what its own bytes have lately taken to flush, and grows as the room shrinks. So groups go on answering, at the pace of the flushes, and the window refuses the rest.
 A shard that holds less than the average does not pause. `WritePaceTest` failed without the pauses.
 
-With it, seed 230 had no violation: p99 3.1 s, oldest cut 2.9 s, and 24 bulks a second served of a capacity of 30. The run just before it, without, did not show the long stall: 2.6 s, 4.5 s and 41 of 24, and it failed for slow bulks 5 s after the flood.
+With that alone, seed 230 had no violation: p99 3.1 s, oldest cut 2.9 s, and 24 bulks a second served of a capacity of 30. The run just before it, without, did not show the long stall: 2.6 s, 4.5 s and 41 of 24, and it failed for slow bulks 5 s after the flood.
 Seed 42 passed, with the changes below too: 43 mixed bulks a second of 46, and p99 1.8 s. Each is one run, on a very busy machine. Both scripts of bug 22 still say `ok`.
 
 **The cost.** A burst that would have fitted in the last three eighths of the memtables is slowed, and so is a replica that catches up. A pause lasts at most 1 s for each shard of an entry.
 
 ## What is left
+
+**Seed 230 failed its last run**, with all the changes here. Nothing stalled (p99 2.1 s, oldest cut 1.8 s), but 28 bulks a second were served of a capacity of 56, where 70% is asked for. The cause was not found.
+The pauses may be too long, or parsing refused bulks whole may cost too much. And the capacity is measured in the first 14 s, when the memtables still have room. `flood_stalls_on_flushes.py` shows it, by chance.
 
 A flush that takes far longer than the last ones, or the first after a start, can still let the memtables fill. Requests that are served may be served in part when a flood is spread over many indices.
 
