@@ -1,6 +1,6 @@
 # Bug 59: near capacity, a returning node gets other nodes' queries refused
 
-**It is partly fixed.** Such queries are now answered late, up to a bound.
+**It is open.** One cause is fixed, and a fix for the other was tried and taken out.
 
 **How it showed.** At f5f98ea, six nodes of 3 GB shared 26 cores with their clients, at 300 joins and 20,000 writes a second, on a schema of `standard`'s size. Through seven faults 1,407 queries failed, the first with 429 while a wiped
 node was rebuilt. When a killed node returned, acknowledged writes fell to 6,000 a second for 15 s. With no fault 467 queries failed, beginning just after the load. Each is one run. Every answer that was replayed
@@ -12,13 +12,10 @@ was right, and no write was lost.
 - The node that returns replays queries on up to four threads, as fast as they are answered. Their scans go to the other nodes too, and ranked with those of clients.
 - The others also bring it up to date, and their merges and checkpoints took up to 0.8 of their four cores for seconds. The door took the queue that this left for a flood.
 
-**Fix.**
-- The replay is upkeep, on every node that it asks.
-- While another node is away, or has been back for under 30 s, a query whose wait is up begins beyond the window, as after an outage. `UsualLoad` keeps floods out of that: queries must come at no more than about 1.5 times their recent rate,
-  in all and for that shape. None may have been refused in the last 10 s. It ends at `ColdStart`'s bound, or after a minute.
+**Fix.** The replay is upkeep, on every node that it asks. `QueryReplayTest.aReplayTakesNoCoreFromTheQueriesOfOtherNodes` failed without that.
 
-**Tests.** `QueryReplayTest.aReplayTakesNoCoreFromTheQueriesOfOtherNodes` and `RecoveryBacklogTest.theUsualLoadIsAnsweredLateAndNoneIsRefused` failed with the fixes switched off. The other cases of that class caught two wrong versions.
-Without the minute, one coordinator stayed just under the bound. And a flood of very heavy queries passed for chance, until new shapes got no allowance for that.
+**Tried, and taken out** (5142b5e1 and 63bc4a75). While another node was away or had just returned, a load at its usual rate was answered late and not refused. Queries then waited far beyond the 2 s of promise 9,
+so that only traded one promise for another, and one run was worse for it. The rows marked "after" have it.
 
 These are all the real runs. The machine's speed drifted, and up to a quarter of its time was stolen, so only the last pair, which ran at the same time, compares well.
 
@@ -33,7 +30,7 @@ These are all the real runs. The machine's speed drifted, and up to a quarter of
 | before | 1 | 29 of 29 | **56** | 6.7 |
 | after | 1 | 28 of 28 | 0 | 11.1 |
 
-**Cost.** A load that the remaining nodes really cannot bear is refused later, and until then answers take up to 17 s. A node that returns to a full cluster replays more slowly.
+**Cost.** A node that returns to a full cluster replays more slowly.
 
-**Left.** Merges, checkpoints and catching up do not give way to queries, so the backlog still forms, and beyond the bound it is refused. So is one that forms when a rebuild has gone on for over 30 s, and one of a load that began under about 20 s ago.
+**Left.** Merges, checkpoints and catching up do not give way to queries, so the backlog still forms, and is refused. `RecoveryBacklogTest` shows that, and is expected to fail. To make them give way has not been tried.
 The fall in writes was not staged.

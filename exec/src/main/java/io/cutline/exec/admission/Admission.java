@@ -26,7 +26,7 @@ public final class Admission {
     private static final long LONG_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A query of this much CPU is long however fast it ran, or it would change lanes each time its window made it fast. */
-    static final long LONG_CPU_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long LONG_CPU_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final long IDLE_NANOS = Duration.ofMillis(50).toNanos();
     private static final Duration TICK = Duration.ofMillis(10);
@@ -40,7 +40,7 @@ public final class Admission {
     private static final Duration LONG_CAUTION = Duration.ofSeconds(2);
     private static final int LEAST_WINDOW = 8;
     private static final int LEAST_LONG_WINDOW = 4;
-    static final int SHAPES_KEPT = 4096;
+    private static final int SHAPES_KEPT = 4096;
 
     /** A new shape is taken to be short, as a new task is. */
     private static final Cost UNKNOWN = new Cost(0, Duration.ofMillis(10).toNanos());
@@ -101,7 +101,6 @@ public final class Admission {
                     .orElse(!longLane.hasRoom() && longLane.running.size() >= MANY_LONG_QUERIES);
             Lane lane = isLong ? longLane : shortLane;
             Ticket ticket = new Ticket(this, shape, known.orElse(UNKNOWN).cpuNanos(), now());
-            coldStart.noteArrival(shape, now());
             if (lane.waiting() == 0 && lane.hasRoom()) {
                 run(ticket, lane);
                 ticket.admitted.complete(null);
@@ -110,7 +109,7 @@ public final class Admission {
             Lane.Queue queue = lane.queueFor(ticket);
             if (maxWait.isZero()
                     || !queue.wouldOutlast(maxWait.toNanos(), now())
-                    || coldStart.excuses(ticket, maxWait, running(), now())) {
+                    || coldStart.excuses(now(), maxWait, running(), now())) {
                 coldStart.noteQueue(waiting(), now());
                 queue.add(ticket);
                 ticket.state = new State.Waiting(
@@ -139,7 +138,7 @@ public final class Admission {
             if (!(ticket.state instanceof State.Waiting waiting)) {
                 return;
             }
-            excused = coldStart.excuses(ticket, maxWait, running(), now());
+            excused = coldStart.excuses(ticket.sinceNanos, maxWait, running(), now());
             leave(ticket, new State.Closed());
             if (excused) {
                 run(ticket, lane);

@@ -75,7 +75,7 @@ public final class QueryEngine implements Engine, AutoCloseable {
                 host.scheduler(),
                 cpu::delay,
                 () -> big.waiting() > 0,
-                ColdStart.ofFreshNode(host.health()::anyIsOnProbation));
+                ColdStart.ofFreshNode());
         coordinator = new Coordinator(
                 host,
                 settings,

@@ -16,7 +16,7 @@ class AdmissionTest {
     private final Simulation sim = new Simulation(1);
     private QueueDelay delay = QueueDelay.NONE;
     private final Admission admission =
-            new Admission("node", 1, sim.start("node"), () -> delay, () -> false, ColdStart.ofFreshNode(() -> false));
+            new Admission("node", 1, sim.start("node"), () -> delay, () -> false, ColdStart.ofFreshNode());
 
     private List<Ticket> enter(int count, Duration maxWait) {
         return Stream.generate(() -> admission.enter(1, maxWait)).limit(count).toList();

@@ -137,7 +137,7 @@ class NoCollapseTest {
     void freshNodesAnswerTheirUsualLoadLateAndRefuseNone() {
         assertThat(coldStart(0, ColdStart::over).outcomes).anyMatch(one -> !one.answered());
         Seeds.run(4, 200, seed -> {
-            SimulatedLoad load = coldStart(seed, () -> ColdStart.ofFreshNode(() -> false));
+            SimulatedLoad load = coldStart(seed, ColdStart::ofFreshNode);
             assertThat(load.outcomes.stream().filter(one -> !one.answered()).count())
                     .isZero();
             assertThat(millisAt(0.95, load.sent(20, 30, _ -> true))).isLessThan(100);
@@ -164,7 +164,7 @@ class NoCollapseTest {
     @Test
     void aRealFloodOfFreshNodesIsSoonRefusedAllTheSame() {
         Seeds.run(4, 200, seed -> {
-            SimulatedLoad load = new SimulatedLoad(seed, () -> ColdStart.ofFreshNode(() -> false));
+            SimulatedLoad load = new SimulatedLoad(seed, ColdStart::ofFreshNode);
             List<Kind> flood = List.of(new Kind(9, 1, 400));
             load.offer(flood, 4 * capacity(flood), ofSeconds(40));
             load.sim.run(ofSeconds(150));
