@@ -132,27 +132,43 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - 29: [One statement ended its coordinator](bug-29-copies-of-a-statement.md)
 - 30: [What a connection kept was charged to nothing](bug-30-what-a-connection-keeps.md)
 - 31: [A memtable counted its index of terms again at every write](bug-31-memtable-counted-its-index-again.md)
-- 32: [Some memory is still charged to nothing](bug-32-memory-charged-to-nothing.md)
+- 32: [Some memory was charged to nothing](bug-32-memory-charged-to-nothing.md)
 - 33: [One node's death during a move left a group with no leader](bug-33-one-death-during-a-move.md)
 - 34: [Removing a voter cost the metadata its majority](bug-34-metadata-loses-its-majority.md)
 - 35: [A refused twin left the real node unreachable](bug-35-twin-steals-address.md)
 - 36: [A group could not change its voters again in that term](bug-36-voters-never-change-again.md)
 - 37: [Accepting the metadata's loss could half succeed](bug-37-metadata-loss-half-accepted.md)
 - 38: [Voters that all restarted at new addresses never elected a leader](bug-38-new-addresses.md)
+- 39: [One broken link kept a new index from opening](bug-39-one-broken-link-blocks-elections.md)
+- 40: [One node's bad disk stopped cuts and writes](bug-40-bad-disk.md)
 - 41: [A slow node with a shard that has no replicas stopped every index's cuts](bug-41-slow-lone-shard.md)
+- 42: [Packet loss at one node aged cuts](bug-42-lossy-node.md)
+- 43: [Floods of writes that went round the door](bug-43-floods-of-writes.md)
+- 44: [Cold nodes refuse, or begin late, a load that they bore before](bug-44-cold-nodes.md)
+- 45: [Replicas dropped cuts that queries still needed](bug-45-held-cut-lost.md)
+- 46: [Two distant sites got no cuts](bug-46-distant-sites.md)
 - 47: [A dead node's slow name stalled the others](bug-47-slow-name-lookup.md)
 - 48: [Supported requests failed](bug-48-supported-requests-fail.md)
 - 49: [1,000 processes never opened an index of 480 groups](bug-49-large-index-never-opened.md)
 - 50: [Failures that the journal admitted, and nobody had staged](bug-50-admitted-limits.md)
+- 50: [A replica that could answer but not call blocked an election](bug-50-candidate-that-cannot-call.md)
+- 50: [The index out of bounds in a divided join](bug-50-divided-join.md)
+- 50: [A lost request waited 15 s](bug-50-lost-request.md)
+- 50: [Replicas that were all overloaded failed queries as if they were lost](bug-50-overloaded-replicas.md)
+- 50: [A query that had begun to stream failed if its own node was paused](bug-50-paused-streaming-query.md)
 - 51: [A test of the metadata's blob failed now and then](bug-51-test-of-the-metadata-blob.md)
 - 52: [A report failed a replica whose Ratis was closing itself](bug-52-report-while-ratis-closes.md)
 - 52: [Tests that raced with a busy machine](bug-52-tests-that-race.md)
 - 53: [CI checked less than it seemed to](bug-53-ci-checked-less.md)
+- 54: [One relay's fault stopped cuts for as long as it lasted](bug-54-bad-relay-stops-cuts.md)
+- 55: [Writes never avoided a slow relay](bug-55-slow-relay-of-writes.md)
+- 56: [A write that took long to send was never acknowledged](bug-56-large-relayed-write.md)
 - 57: [A node forgot its way round a broken link](bug-57-way-round-forgotten.md)
 - 58: [Waiting for a refresh skipped the nodes below a relay that had just died](bug-58-refresh-skips-a-dead-relays-nodes.md)
 - 59: [Near capacity, a returning node gets other nodes' queries refused](bug-59-returning-node-near-capacity.md)
 - new: [Metadata that had lost entries made nodes delete the only copies](bug-new-forgotten-replicas.md)
 - new: [A former voter could become a second leader](bug-new-former-voter-elected.md)
+- new: [After a takeover that was lost, the winner trusted the slow leader](bug-new-lost-takeover.md)
 - new: [A growing cluster forgot an index that had three replicas](bug-new-metadata-on-one-disk.md)
 - new: [A new index held up every cut](bug-new-new-index-holds-up-cuts.md)
 - new: [An object that was joined to text gave its number](bug-new-object-names-in-text.md)
@@ -160,4 +176,5 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [A leader's rotten file destroyed its follower's sound state](bug-new-rotten-snapshot.md)
 - new: [Nodes were slow to find the metadata's next leader](bug-new-silent-metadata-leader.md)
 - new: [A client that read steadily lost its reply](bug-new-steady-reader-dropped.md)
+- new: [One lost disk could lose writes while two voters became three](bug-new-third-voter-unheard-of.md)
 - new: [A join on many keys ended its node](bug-new-wide-self-join.md)
