@@ -1,18 +1,24 @@
 # What the fixes cost
 
-f5f98ea against fc5887a, alternately, three times each, on a machine of 32 cores that ran nothing else. Nothing was tuned.
+f5f98ea against 4d5dcfd, alternately, three times each, on a machine of 32 cores that ran nothing else. Nothing was tuned.
 
 ```sh
-bin/cutline bench --profile standard --node-cores 0-23 --generator-cores 24-31 --join-rate 300 --write-rate 20000 --seed 1 --duration 40 --check-seconds 3
+both='--node-cores 0-23 --generator-cores 24-31 --write-rate 20000 --seed 1'
+bin/cutline bench $both --profile standard --join-rate 300 --duration 40 --check-seconds 3
+bin/cutline bench $both --profile explosion --replicas 0 --heap 2500m --join-rate 1 --warmup 10 --duration 30 --check-seconds 5
 ```
 
-| | f5f98ea | fc5887a | median |
+| | f5f98ea | 4d5dcfd | median |
 | --- | --- | --- | --- |
-| joins, p50 in ms | 7.9, 7.7, 8.0 | 8.2, 8.3, 9.4 | +4% |
-| joins, p99 in ms | 30.1, 30.4, 28.7 | 31.2, 30.3, 34.2 | within the noise |
-| bulks, p99 in ms | 65.6, 63.8, 62.4 | 64.3, 64.9, 69.1 | within the noise |
-| the nodes' cores | 9.8, 9.6, 9.6 | 10.6, 10.0, 11.4 | +10% |
+| `standard`: joins, p50 in ms | 7.7, 8.2, 7.6 | 8.6, 8.0, 8.5 | +10% |
+| joins, p99 in ms | 28.8, 29.6, 27.4 | 32.6, 30.1, 30.3 | +5% |
+| bulks, p99 in ms | 65.3, 62.6, 56.8 | 61.7, 58.5, 60.3 | within the noise |
+| the nodes' cores | 9.6, 10.0, 9.5 | 10.8, 10.4, 10.9 | +13% |
+| `explosion`: 34 aggregates, p50 in ms | 356, 366, 349 | 377, 364, 381 | +6% |
+| 5 exports, p50 in ms | 1,266, 1,441, 1,260 | 1,491, 1,310, 1,479 | +17% |
+| bulks, p99 in ms | 145, 166, 152 | 144, 161, 162 | within the noise |
+| the nodes' cores | 9.7, 9.7, 9.5 | 10.6, 9.9, 10.6 | +9% |
 
-Every run answered all its 11,883 timed joins beside 19,953 writes a second. About 150 answers of each were replayed, and were right. The host withheld more CPU from fc5887a's third run than from the others.
+No timed join or bulk failed or was refused in any run. Of a run's answers, 129 to 158 of 20,833 were replayed on `standard` and 18 to 20 of 43 on `explosion`, and were right. The host withheld more CPU from 4d5dcfd in five of the six pairs, so the costs may be overstated.
 
-That is one seed, with no fault, and all the fixes together. `explosion` was not timed. Each bug's entry has what its fix costs in availability and in formats.
+That is one seed, with no fault, and all the fixes up to that commit together. Each bug's entry has what its fix costs in availability and in formats.
