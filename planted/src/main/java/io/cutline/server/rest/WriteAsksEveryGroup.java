@@ -12,9 +12,15 @@ import java.util.concurrent.CompletableFuture;
 public final class WriteAsksEveryGroup {
     private WriteAsksEveryGroup() {}
 
-    @StandIn(in = {BulkEndpoint.class, DocumentEndpoints.class})
+    @StandIn(in = DocumentEndpoints.class)
     static CompletableFuture<List<WriteResult>> write(Documents documents, IndexInfo index, List<Write> writes) {
-        CompletableFuture<List<WriteResult>> written = documents.write(index, writes);
+        return write(documents, index, writes, 1);
+    }
+
+    @StandIn(in = BulkEndpoint.class)
+    static CompletableFuture<List<WriteResult>> write(
+            Documents documents, IndexInfo index, List<Write> writes, double share) {
+        CompletableFuture<List<WriteResult>> written = documents.write(index, writes, share);
         return documents.count(index).thenCompose(_ -> written);
     }
 }
