@@ -173,6 +173,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [A new index held up every cut](bug-new-new-index-holds-up-cuts.md)
 - new: [An object that was joined to text gave its number](bug-new-object-names-in-text.md)
 - new: [Many reads of one wide document ended nodes](bug-new-reads-of-a-wide-document.md)
+- new: [A query could be refused memory while idle cursors still held it](bug-new-room-taken-by-a-rival.md)
 - new: [A leader's rotten file destroyed its follower's sound state](bug-new-rotten-snapshot.md)
 - new: [Nodes were slow to find the metadata's next leader](bug-new-silent-metadata-leader.md)
 - new: [A client that read steadily lost its reply](bug-new-steady-reader-dropped.md)

@@ -21,6 +21,12 @@ public final class ChildPool {
         void revoke(long bytes);
     }
 
+    /** Ends some of a child's own work. It is called as a {@link Revoker} is. */
+    public interface LastResort {
+        /** Ends what holds about this many bytes. False if it may end nothing. */
+        boolean end(long bytes);
+    }
+
     private final MemoryUse use;
 
     /** Every child of the pool, this one too, in the order of their uses. */
@@ -33,7 +39,7 @@ public final class ChildPool {
     private final LongAdder revoked = new LongAdder();
     private final LongAdder refusals = new LongAdder();
     private final List<Revoker> revokers = new CopyOnWriteArrayList<>();
-    private volatile Revoker lastResort = _ -> {};
+    private volatile LastResort lastResort = _ -> false;
 
     ChildPool(MemoryUse use, ChildPool[] family, long capacityBytes, long guaranteedBytes, long limitBytes) {
         this.use = use;
@@ -98,9 +104,9 @@ public final class ChildPool {
         revokers.add(revoker);
     }
 
-    /** Names what ends some of this child's own work, when a {@link Memory} account would otherwise be refused. */
-    public void setLastResort(Revoker revoker) {
-        lastResort = revoker;
+    /** Names what to do when a {@link Memory} account would otherwise be refused. */
+    public void setLastResort(LastResort lastResort) {
+        this.lastResort = lastResort;
     }
 
     public MemoryUse use() {
@@ -143,13 +149,18 @@ public final class ChildPool {
         return true;
     }
 
-    /** As {@link #makeRoom}, once that has failed. */
-    boolean makeRoomAsLastResort(long bytes) {
+    /** As {@link #makeRoom}, once that has failed. False if there was no room, and no work could be ended for it. */
+    boolean useLastResort(long bytes) {
         long before = usedBytes();
         long lacking = before + bytes - allowanceBytes();
-        lastResort.revoke(lacking > 0 ? lacking : bytes - freeBytes());
+        long wanted = lacking > 0 ? lacking : bytes - freeBytes();
+        if (wanted <= 0) {
+            return true;
+        }
+        boolean ended = lastResort.end(wanted);
         revoked.add(Math.max(0, before - usedBytes()));
-        return makeRoom(bytes);
+        makeRoom(bytes);
+        return ended;
     }
 
     /** Always false. */

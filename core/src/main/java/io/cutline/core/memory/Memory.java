@@ -112,7 +112,10 @@ public final class Memory implements MemoryAccount, AutoCloseable {
         if (refusal == null || !refusal.byPool || soft) {
             return refusal;
         }
-        if (!isAtFault(refusal) && pool.makeRoomAsLastResort(refusal.bytes)) {
+        // Another account may take what was freed for this one.
+        boolean mayFit = true;
+        while (mayFit && refusal != null && refusal.byPool && !isAtFault(refusal)) {
+            mayFit = pool.useLastResort(refusal.bytes);
             refusal = attempt(bytes, false);
         }
         if (refusal != null) {

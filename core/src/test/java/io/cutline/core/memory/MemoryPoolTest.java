@@ -131,4 +131,21 @@ class MemoryPoolTest {
             }
         }
     }
+
+    @Test
+    void theLastResortIsUsedAgainIfARivalTakesWhatItFreed() {
+        ChildPool full = MemoryPool.alone(MemoryUse.QUERIES, 1000);
+        full.record(1000);
+        List<Long> freed = new ArrayList<>();
+        full.setLastResort(bytes -> {
+            full.release(bytes);
+            if (freed.isEmpty()) {
+                assertThat(full.tryCharge(bytes)).as("the rival's charge").isTrue();
+            }
+            return freed.add(bytes);
+        });
+
+        assertThat(Memory.of(full).forQuery(1000, 1000).tryKeep(1)).isTrue();
+        assertThat(freed).hasSize(2);
+    }
 }

@@ -64,14 +64,17 @@ final class IdleCursors {
         return queries.limitBytes() / SHARE;
     }
 
-    private void endLargest(long wantedBytes) {
+    private boolean endLargest(long wantedBytes) {
         record Held(Cursor run, long bytes) {}
         List<Held> largestFirst = idle.stream()
                 .map(run -> new Held(run, run.heldBytes()))
                 .sorted(Comparator.comparingLong(Held::bytes).reversed())
                 .toList();
         long excess = largestFirst.stream().mapToLong(Held::bytes).sum() - shareBytes();
-        long left = excess < wantedBytes ? 0 : wantedBytes;
+        if (excess < wantedBytes) {
+            return false;
+        }
+        long left = wantedBytes;
         for (var each = largestFirst.iterator(); left > 0 && each.hasNext(); ) {
             Held held = each.next();
             if (idle.remove(held.run)) {
@@ -85,5 +88,7 @@ final class IdleCursors {
                 executor.execute(() -> held.run.cancel(reason));
             }
         }
+        // If it found all taken, another thread has ended them.
+        return true;
     }
 }

@@ -210,6 +210,8 @@ class IdleCursorsTest {
             } catch (CutlineException e) {
                 failures.add(e.getMessage());
             }
+            // Reading wakes it. All awake at once could fill the node, and the last would rightly be refused.
+            reader.execution.close();
         }
         assertThat(failures)
                 .isNotEmpty()
