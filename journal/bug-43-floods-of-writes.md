@@ -54,3 +54,5 @@ Single writes are counted for each index alone, so a flood of them over many ind
 - A failover of 4 s at 700 single writes a second got 1,547 of them refused. Up to 4,096 may now wait for 5 s, and a backlog that shrinks is no flood.
 - A few huge bulks for slow groups filled `http_requests`. Once that is two thirds full, a late index is always given only two, so such bulks get 429 sooner.
 - `GET`s for a lost shard piled up without a bound. They now wait in the same room as writes, and can get 429 there.
+
+Seed 42 was run again at 01a95e1. Its flood of mixed bulks passed, at 24 of 29 a second. Its flood of single writes did not: 17,708 of 46,062 ended in a timeout or an error of the client.

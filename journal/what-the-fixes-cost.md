@@ -21,4 +21,13 @@ bin/cutline bench $both --profile explosion --replicas 0 --heap 2500m --join-rat
 
 No timed join or bulk failed or was refused in any run. Of a run's answers, 129 to 158 of 20,833 were replayed on `standard` and 18 to 20 of 43 on `explosion`, and were right. The host withheld more CPU from 4d5dcfd in five of the six pairs, so the costs may be overstated.
 
+`standard` was timed again in the same way at 01a95e1, which also paces writers and holds off floods. Every join and bulk was answered.
+
+| | f5f98ea | 01a95e1 | median |
+| --- | --- | --- | --- |
+| joins, p50 in ms | 7.7, 8.4, 8.1 | 9.4, 9.1, 9.6 | +16% |
+| joins, p99 in ms | 29.5, 29.7, 31.0 | 33.8, 34.2, 37.3 | +15% |
+| bulks, p99 in ms | 63.6, 65.4, 66.5 | 69.7, 66.0, 74.6 | +7% |
+| the nodes' cores | 9.9, 10.5, 10.3 | 12.0, 11.8, 12.4 | +16% |
+
 That is one seed, with no fault, and all the fixes up to that commit together. Each bug's entry has what its fix costs in availability and in formats.
