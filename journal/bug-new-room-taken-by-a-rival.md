@@ -11,4 +11,6 @@ It did not fail again in repeated runs, so which of two causes it met is not kno
 
 **Test.** `MemoryPoolTest.theLastResortIsUsedAgainIfARivalTakesWhatItFreed` failed with one attempt only.
 
-**Cost.** None in formats. A query may end more idle cursors than before, but never those within their quarter.
+**Cost.** None in formats. A query may end more idle cursors than before, but only while they hold more than their quarter.
+
+**Attacked.** Someone else read the change, and found the test as strict, and no endless loop. They saw that two charges at once could end cursors on a stale count. A charge now counts again when it finds a cursor gone, which no test stages.

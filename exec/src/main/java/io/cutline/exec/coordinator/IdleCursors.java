@@ -77,18 +77,19 @@ final class IdleCursors {
         long left = wantedBytes;
         for (var each = largestFirst.iterator(); left > 0 && each.hasNext(); ) {
             Held held = each.next();
-            if (idle.remove(held.run)) {
-                left -= held.bytes;
-                CutlineException reason = ErrorCode.OUT_OF_MEMORY.error(
-                        "the cursor was closed while it lay idle: idle cursors held more than a quarter of ",
-                        NodeSetting.NODE_QUERY_MEMORY.key(),
-                        ", and running queries needed it");
-                // The caller may hold the lock of another query, so all but the memory is left to another thread.
-                held.run.evict(reason);
-                executor.execute(() -> held.run.cancel(reason));
+            if (!idle.remove(held.run)) {
+                // Another thread has ended or woken it, so the caller must count again.
+                break;
             }
+            left -= held.bytes;
+            CutlineException reason = ErrorCode.OUT_OF_MEMORY.error(
+                    "the cursor was closed while it lay idle: idle cursors held more than a quarter of ",
+                    NodeSetting.NODE_QUERY_MEMORY.key(),
+                    ", and running queries needed it");
+            // The caller may hold the lock of another query, so all but the memory is left to another thread.
+            held.run.evict(reason);
+            executor.execute(() -> held.run.cancel(reason));
         }
-        // If it found all taken, another thread has ended them.
         return true;
     }
 }
