@@ -14,4 +14,10 @@ Entries of the log were already rewritten for that reason (`Voters.standInFor`),
 **The cost.** None. No message changed.
 
 **Attacked.** That tester ran seed 641 with its fault `thin` alone on the first fix, and it held. Two refills from the log, interrupted by a partition and a power cut, lost nothing.
-The second fix is that tester's suggestion, and has not been attacked itself. Nor was a wiped node tried in metadata that had grown from one voter.
+The second fix is that tester's suggestion.
+
+**Attacked again,** by another tester, at fda76153, under light writes and on overloaded cores. No write was seen lost. The script said `ok`, and so did the check of the writes in seven variants of it:
+five with a wiped disk and two with an old one, followed by kills, a second power cut or a partition. In four, the sender had applied voters that let the receiver lead alone. In three, a drain then moved the group to a new node; the rest did not get that far, by a slip in the script.
+Metadata that had grown from one voter was tried six times, once with an old disk. Four runs kept every write and finished a drain, but in three of them the snapshot seems to have left too early to need the fix. One did not grow within the script's 60 s, before any snapshot.
+In one, with the joint voters, the wiped node was told all three and every replica started, but the cluster did not settle within 130 s (cuts were 1.9 s old, and the JVMs paused for up to 1.6 s), so its writes were not checked.
+On bcb5404 that staging told the wiped node the joint voters, and the metadata still had no leader after 130 s. Learners, and a move under way during the snapshot, were not tried.
