@@ -1,5 +1,5 @@
-"""An index is created while the disk of one node of three hangs. A new group needs every voter, and no node can take that one's place,
-so the index takes no write for about a minute (P6). With the argument `control` the disk is sound. Needs gcc."""
+"""An index is created while the disk of one node of three hangs. A new group needs every voter, and no node could take that one's place,
+so the index took no write for about a minute (P6). With the argument `control` the disk is sound. Needs gcc."""
 import sys
 from lib import *
 

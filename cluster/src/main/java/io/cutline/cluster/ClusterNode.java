@@ -105,7 +105,8 @@ public final class ClusterNode implements AutoCloseable {
                 detours.withoutPings(),
                 scheduler,
                 () -> discovery.roster().map(Roster::group),
-                health.disk()::unwritableFor);
+                health.disk()::unwritableFor,
+                health.disk()::isSlow);
         metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
         logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
         data = own(new DataService(

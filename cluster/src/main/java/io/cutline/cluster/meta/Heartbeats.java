@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /** When the metadata's leader last heard from each node. It starts afresh in each term. Not thread-safe. */
 final class Heartbeats {
-    private record Beat(NodeInfo node, long version, long unwritableMillis, long atNanos) {}
+    private record Beat(NodeInfo node, long version, long unwritableMillis, boolean slowDisk, long atNanos) {}
 
     private final Map<String, Beat> beats = new HashMap<>();
     private final long electedNanos;
@@ -36,7 +36,7 @@ final class Heartbeats {
         return Optional.ofNullable(beats.get(node.name()))
                 .or(() -> Optional.ofNullable(state.nodes().get(node.name()))
                         .filter(NodeInfo::up)
-                        .map(listed -> new Beat(listed, 0, 0, electedNanos)))
+                        .map(listed -> new Beat(listed, 0, 0, false, electedNanos)))
                 .filter(beat -> nowNanos - beat.atNanos()
                         < MembershipTimeouts.of(state).down().toNanos())
                 .map(beat -> beat.node().transport())
@@ -44,7 +44,9 @@ final class Heartbeats {
     }
 
     void heard(MetadataCalls.Poll poll, long nowNanos) {
-        beats.put(poll.node().name(), new Beat(poll.node(), poll.held().version(), poll.unwritableMillis(), nowNanos));
+        beats.put(
+                poll.node().name(),
+                new Beat(poll.node(), poll.held().version(), poll.unwritableMillis(), poll.slowDisk(), nowNanos));
     }
 
     /** It may have been long on its way, so it only renews what the node last said itself, and brings back none that is down. */
@@ -54,7 +56,9 @@ final class Heartbeats {
                 && last.node().transport().equals(node.transport())
                 && nowNanos - last.atNanos()
                         < MembershipTimeouts.of(state).down().toNanos()) {
-            beats.put(node.name(), new Beat(last.node(), last.version(), last.unwritableMillis(), nowNanos));
+            beats.put(
+                    node.name(),
+                    new Beat(last.node(), last.version(), last.unwritableMillis(), last.slowDisk(), nowNanos));
         }
     }
 
@@ -82,6 +86,15 @@ final class Heartbeats {
         return state.nodes().keySet().stream()
                 .filter(node -> (!state.isUp(node) && silenceNanos(node, nowNanos) >= time.toNanos())
                         || (beats.containsKey(node) && beats.get(node).unwritableMillis() >= unwritableMillis))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The nodes that are listed as up, and last said that their disks were slow, hung or failing. */
+    Set<String> withBadDisks(ClusterState state) {
+        return beats.values().stream()
+                .filter(Beat::slowDisk)
+                .map(beat -> beat.node().name())
+                .filter(state::isUp)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
 

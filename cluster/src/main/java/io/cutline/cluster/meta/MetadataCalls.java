@@ -24,13 +24,15 @@ final class MetadataCalls {
      *
      * @param closed the indices that the caller knows to be deleted, and of which it has no replica open
      * @param unwritableMillis for how long its disk has taken no write
+     * @param slowDisk whether it has been slow for some time, or worse
      */
     record Poll(
             NodeInfo node,
             Stamp held,
             long holdMillis,
             Set<UUID> closed,
-            @Added(tag = 0, skippable = true) long unwritableMillis) {}
+            @Added(tag = 0, skippable = true) long unwritableMillis,
+            @Added(tag = 1, skippable = true) boolean slowDisk) {}
 
     /** @param leaseMillis how long the caller's {@link Lease} lasts, from when it sent the poll */
     record Answer(StateUpdate stateUpdate, long leaseMillis) {}

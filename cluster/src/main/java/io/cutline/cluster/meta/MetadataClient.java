@@ -51,6 +51,7 @@ public final class MetadataClient implements Catalog {
     private final Scheduler scheduler;
     private final Supplier<Optional<GroupInfo>> voters;
     private final Supplier<Duration> unwritableFor;
+    private final BooleanSupplier hasSlowDisk;
     private final List<Consumer<ClusterState>> listeners = new CopyOnWriteArrayList<>();
     private final CompletableFuture<Void> joined = new CompletableFuture<>();
     private final CompletableFuture<String> refused = new CompletableFuture<>();
@@ -80,20 +81,23 @@ public final class MetadataClient implements Catalog {
 
     /** For a node whose disk never fails. */
     MetadataClient(NodeInfo self, Transport transport, Scheduler scheduler, Supplier<Optional<GroupInfo>> voters) {
-        this(self, transport, scheduler, voters, () -> Duration.ZERO);
+        this(self, transport, scheduler, voters, () -> Duration.ZERO, () -> false);
     }
 
     /**
      * @param voters gives the metadata's group, as far as is known
      * @param unwritableFor says for how long this node's disk has taken no write
+     * @param hasSlowDisk says whether it has been slow for some time, or worse
      */
     public MetadataClient(
             NodeInfo self,
             Transport transport,
             Scheduler scheduler,
             Supplier<Optional<GroupInfo>> voters,
-            Supplier<Duration> unwritableFor) {
+            Supplier<Duration> unwritableFor,
+            BooleanSupplier hasSlowDisk) {
         this.unwritableFor = unwritableFor;
+        this.hasSlowDisk = hasSlowDisk;
         this.self = self;
         this.transport = transport;
         this.scheduler = scheduler;
@@ -365,7 +369,8 @@ public final class MetadataClient implements Catalog {
                                 base.stamp(),
                                 hold.toMillis(),
                                 vouched,
-                                unwritableFor.get().toMillis()),
+                                unwritableFor.get().toMillis(),
+                                hasSlowDisk.getAsBoolean()),
                         pace.silent())
                 .thenAcceptAsync(
                         answer -> {

@@ -236,16 +236,16 @@ final class MetadataLeader {
             return Optional.of(new Command.FinishDeletion(finished.get().index()));
         }
         Set<UUID> doubtful = replica.doubtfulGroups().ids(now);
-        List<GroupChange> replacements = stalledIndices.replacements(state, doubtful, now);
+        boolean starved = unrest.prevailsAmong(state.nodes().size(), now);
+        // A starved node is late with its disk's probe too.
+        Set<String> badDisks = starved ? Set.of() : heartbeats.withBadDisks(state);
+        List<GroupChange> replacements = stalledIndices.replacements(state, doubtful, badDisks, now);
         if (!replacements.isEmpty()) {
             return Optional.of(announced(replacements));
         }
         PlanInput input = new PlanInput(
                 state.version(),
-                new PlacementPlanner.Conditions(
-                        heartbeats.goneFor(rebuildAfter, state, now),
-                        doubtful,
-                        unrest.prevailsAmong(state.nodes().size(), now)));
+                new PlacementPlanner.Conditions(heartbeats.goneFor(rebuildAfter, state, now), doubtful, starved));
         List<GroupChange> changes =
                 needsNoPlan.equals(Optional.of(input)) ? List.of() : plan(state, input.conditions());
         if (changes.isEmpty()) {

@@ -24,11 +24,16 @@ import java.util.stream.Stream;
  * Finds other nodes for the groups that keep an index from opening. A new group needs every voter, and a node can be too slow or
  * too cut off for that, and yet stay listed as up. Such a group holds nothing, so it is simply replaced. Not thread-safe.
  *
+ * <p>A node that says its disk is slow, hung or failing is not waited for long. Its groups may start with a voter less, as if it were down.
+ *
  * <p>Where all are slow, starting over would only lose what was done. So nothing is replaced while groups go on starting, or
  * when most nodes are in doubt, and each attempt gets twice the time of the last.
  */
 public final class StalledIndices {
     private static final Duration FIRST_PATIENCE = Duration.ofSeconds(15);
+
+    /** Nodes tell of a stall that they share, and of its end, a poll or two apart. */
+    private static final Duration FIRST_DISK_PATIENCE = Duration.ofSeconds(2);
 
     private static final class Opening {
         /** The voters of the groups that have stalled. Nothing says which of them was at fault. */
@@ -40,6 +45,10 @@ public final class StalledIndices {
         long patienceNanos = FIRST_PATIENCE.toNanos();
         int unstarted;
         long sinceNanos;
+        long diskPatienceNanos = FIRST_DISK_PATIENCE.toNanos();
+
+        /** Since then no group has started, and some have had a bad disk that they could do without. */
+        long stuckSinceNanos;
 
         void suspect(GroupInfo stalled) {
             if (suspects.isEmpty()) {
@@ -69,8 +78,9 @@ public final class StalledIndices {
      * Call it often. It gives the replacements for one index at a time, and only once.
      *
      * @param doubtful the groups whose start the metadata may have forgotten
+     * @param badDisks the nodes that say their disks are slow, hung or failing
      */
-    public List<GroupChange> replacements(ClusterState state, Set<UUID> doubtful, long nowNanos) {
+    public List<GroupChange> replacements(ClusterState state, Set<UUID> doubtful, Set<String> badDisks, long nowNanos) {
         List<IndexInfo> closed =
                 state.indices().values().stream().filter(index -> !index.open()).toList();
         openings.keySet().retainAll(closed.stream().map(IndexInfo::uuid).collect(Collectors.toSet()));
@@ -79,14 +89,28 @@ public final class StalledIndices {
             List<GroupInfo> stalled = index.groups().stream()
                     .filter(group -> group.isReplaceable(doubtful))
                     .toList();
+            List<GroupInfo> stuck = avoidablyOn(badDisks, state, index, stalled);
+            if (stuck.isEmpty()) {
+                opening.stuckSinceNanos = nowNanos;
+            }
             if (stalled.isEmpty() || stalled.size() != opening.unstarted) {
                 opening.unstarted = stalled.size();
                 opening.sinceNanos = nowNanos;
+                opening.stuckSinceNanos = nowNanos;
+            } else if (nowNanos - opening.stuckSinceNanos > opening.diskPatienceNanos) {
+                opening.stuckSinceNanos = nowNanos;
+                List<GroupChange> changes = replace(without(state, badDisks), index, stuck);
+                if (fits(state, changes)) {
+                    opening.sinceNanos = nowNanos;
+                    opening.diskPatienceNanos *= 2;
+                    return changes;
+                }
             } else if (nowNanos - opening.sinceNanos > opening.patienceNanos) {
                 opening.sinceNanos = nowNanos;
                 stalled.forEach(opening::suspect);
                 Optional<List<GroupChange>> changes = opening.choices(index)
-                        .filter(nodes -> leavesEnough(state, index, nodes))
+                        .filter(nodes ->
+                                leavesEnough(state, nodes, index.settings().voters()))
                         .map(nodes -> replace(without(state, nodes), index, stalled))
                         .filter(tried -> fits(state, tried))
                         .findFirst();
@@ -101,10 +125,22 @@ public final class StalledIndices {
         return List.of();
     }
 
-    private static boolean leavesEnough(ClusterState state, IndexInfo index, Set<String> shunned) {
+    /** Two voters are enough here, and the planner adds the third. One is not, or a short stall would leave writes on one disk. */
+    private static List<GroupInfo> avoidablyOn(
+            Set<String> badDisks, ClusterState state, IndexInfo index, List<GroupInfo> stalled) {
+        if (badDisks.isEmpty()
+                || !leavesEnough(state, badDisks, Math.min(index.settings().voters(), 2))) {
+            return List.of();
+        }
+        return stalled.stream()
+                .filter(group -> group.members().stream().anyMatch(badDisks::contains))
+                .toList();
+    }
+
+    private static boolean leavesEnough(ClusterState state, Set<String> shunned, int wanted) {
         List<String> takers = InitialPlacement.dataTakers(state);
         long left = takers.stream().filter(node -> !shunned.contains(node)).count();
-        int voters = Math.min(index.settings().voters(), takers.size());
+        int voters = Math.min(wanted, takers.size());
         return left > 0 && left >= voters && 2 * left >= takers.size();
     }
 

@@ -13,8 +13,10 @@ import io.cutline.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +33,7 @@ class UnstartedGroupsTest {
     private final Simulation sim = new Simulation(1);
     private final SimNode voter = sim.start("n0");
     private final InstantLog log = new InstantLog(voter);
+    private final Set<String> slowDisks = new HashSet<>();
     private MetadataReplica replica;
 
     @BeforeEach
@@ -40,7 +43,14 @@ class UnstartedGroupsTest {
         for (int i = 0; i < 14; i++) {
             SimNode node = i == 0 ? voter : sim.start("n" + i);
             var info = new NodeInfo(node.self(), node.self(), "", "", "", true, false);
-            new MetadataClient(info, node, node, () -> Optional.of(FOUNDED)).start(_ -> true, () -> true, _ -> {});
+            new MetadataClient(
+                            info,
+                            node,
+                            node,
+                            () -> Optional.of(FOUNDED),
+                            () -> Duration.ZERO,
+                            () -> slowDisks.contains(node.self()))
+                    .start(_ -> true, () -> true, _ -> {});
         }
         sim.run(Duration.ofSeconds(2));
         apply(new Command.SetVoters(VOTERS, 0));
@@ -82,6 +92,25 @@ class UnstartedGroupsTest {
 
         sim.run(Duration.ofSeconds(20));
         assertThat(replica.state().dataGroups()).noneMatch(groups::contains);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"nothing, true", "a recovery election, false", "starved nodes, false"})
+    void soonIfANodeSaysThatItsDiskIsBad(String besides, boolean replaced) {
+        GroupInfo group = create(List.of("n9")).getFirst();
+        if (besides.contains("election")) {
+            log.recoveryElectionNanos = voter.nanoTime();
+        } else if (besides.contains("starved")) {
+            List.of("n10", "n11", "n12")
+                    .forEach(node -> sim.node(node).orElseThrow().pause());
+        }
+        sim.run(Duration.ofSeconds(3));
+        slowDisks.add("n9");
+        sim.run(Duration.ofSeconds(4));
+
+        assertThat(replica.state().dataGroups())
+                .singleElement()
+                .matches(now -> replaced ? !now.isOn("n9") : now.equals(group));
     }
 
     /** A group for each of these nodes, with two others. */

@@ -33,13 +33,28 @@ class StalledIndicesTest {
             Map.of());
     private StalledIndices stalled = new StalledIndices(random);
     private Set<UUID> doubtful = Set.of();
+    private Set<String> badDisks = Set.of();
     private int second;
 
     private List<GroupInfo> create(int count) {
-        IndexSettings settings = new IndexSettings(count, 2, 1);
+        return create(count, 2);
+    }
+
+    private List<GroupInfo> create(int count, int replicas) {
+        IndexSettings settings = new IndexSettings(count, replicas, 1);
         List<GroupInfo> groups = InitialPlacement.groups(state, settings, random);
         state = state.withIndex(new IndexInfo("i", new UUID(0, 1), 0, false, settings, Mapping.EMPTY, groups));
         return groups;
+    }
+
+    private ClusterState withFirst(int nodes) {
+        return state.withNodes(state.nodes().values().stream()
+                .filter(node -> Integer.parseInt(node.name().substring(1)) < nodes)
+                .collect(Collectors.toMap(NodeInfo::name, node -> node)));
+    }
+
+    private void hang(int disks) {
+        badDisks = IntStream.range(0, disks).mapToObj(i -> "n" + i).collect(Collectors.toSet());
     }
 
     private void start(GroupInfo group) {
@@ -50,7 +65,7 @@ class StalledIndicesTest {
         List<GroupChange> all = new ArrayList<>();
         for (int end = second + seconds; second < end; second++) {
             List<GroupChange> changes = stalled.replacements(
-                    state, doubtful, Duration.ofSeconds(second).toNanos());
+                    state, doubtful, badDisks, Duration.ofSeconds(second).toNanos());
             state = state.withChanges(changes);
             all.addAll(changes);
         }
@@ -72,9 +87,7 @@ class StalledIndicesTest {
     @ParameterizedTest
     @CsvSource({"4,1", "4,4", "5,1", "5,5", "6,6"})
     void aSmallClusterGetsRoundAnyOneNodeWhileTheCreationWaits(int nodes, int groups) {
-        ClusterState empty = state.withNodes(state.nodes().values().stream()
-                .filter(node -> Integer.parseInt(node.name().substring(1)) < nodes)
-                .collect(Collectors.toMap(NodeInfo::name, node -> node)));
+        ClusterState empty = withFirst(nodes);
         for (String bad : empty.nodes().keySet()) {
             state = empty;
             stalled = new StalledIndices(random);
@@ -85,6 +98,65 @@ class StalledIndicesTest {
             }
             assertThat(state.requireIndex("i").open()).as("without %s", bad).isTrue();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,1,2,2", "3,1,1,2", "3,1,0,1", "3,1,5,2", "4,2,2,2", "5,1,2,3", "5,2,2,3"})
+    void groupsSoonLeaveBadDisks(int nodes, int hung, int replicas, int voters) {
+        state = withFirst(nodes);
+        List<GroupInfo> stuck = create(nodes, replicas).stream()
+                .filter(group -> IntStream.range(0, hung).anyMatch(i -> group.isOn("n" + i)))
+                .toList();
+        hang(hung);
+        assertThat(replacementsWithin(3)).isEmpty();
+        List<GroupChange> changes = replacementsWithin(1);
+        assertThat(changes).map(GroupChange::from).isNotEmpty().isEqualTo(stuck);
+        assertThat(changes).map(GroupChange::to).allSatisfy(group -> {
+            assertThat(group.members()).hasSize(voters).doesNotContainAnyElementsOf(badDisks);
+            assertThat(stuck).map(GroupInfo::id).doesNotContain(group.id());
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,1", "3,2", "3,3", "5,3"})
+    void butNotForOneDiskOrAMinority(int nodes, int hung) {
+        state = withFirst(nodes);
+        create(nodes);
+        hang(hung);
+        assertThat(replacementsWithin(10)).isEmpty();
+    }
+
+    @Test
+    void aGroupThatMayHaveWritesStaysOnAHungDisk() {
+        state = withFirst(3);
+        List<GroupInfo> groups = create(3);
+        start(groups.get(0));
+        doubtful = Set.of(groups.get(1).id());
+        hang(1);
+        assertThat(replacementsWithin(10)).map(GroupChange::from).containsExactly(groups.get(2));
+    }
+
+    @Test
+    void aStallThatAllDisksShareReplacesNothing() {
+        state = withFirst(3);
+        create(3);
+        for (int disks : List.of(0, 1, 3, 3, 3, 3, 1, 0)) {
+            hang(disks);
+            assertThat(replacementsWithin(1)).isEmpty();
+        }
+    }
+
+    @Test
+    void disksThatStallInTurnDoNotKeepAnIndexStartingOver() {
+        state = withFirst(3);
+        create(1);
+        int attempts = 0;
+        for (int turn = 0; turn < 12; turn++) {
+            badDisks =
+                    Set.of(state.dataGroups().findAny().orElseThrow().members().getFirst());
+            attempts += replacementsWithin(5).size();
+        }
+        assertThat(attempts).isBetween(1, 4);
     }
 
     @Test
