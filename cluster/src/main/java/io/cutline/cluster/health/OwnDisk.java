@@ -21,6 +21,9 @@ public final class OwnDisk {
     /** As long as a leader may be silent. A sound disk has shorter stalls now and then. */
     private static final long PATIENCE_NANOS = Duration.ofMillis(1400).toNanos();
 
+    /** For how long an error counts against the disk. Its leads go meanwhile, and the probation then keeps them away. */
+    private static final long ERROR_COUNTS_NANOS = Duration.ofSeconds(10).toNanos();
+
     /** Writes and syncs. It may block for ever. */
     public interface Probe {
         void run() throws IOException;
@@ -32,6 +35,7 @@ public final class OwnDisk {
     /** The start of the first since the last that was prompt. */
     private OptionalLong slowSinceNanos = OptionalLong.empty();
 
+    private OptionalLong erredNanos = OptionalLong.empty();
     private long lastTookNanos;
 
     OwnDisk(Scheduler clock) {
@@ -79,9 +83,21 @@ public final class OwnDisk {
         return slowSinceNanos.isEmpty();
     }
 
-    /** Whether every probe has been slow for some time, or has failed. */
+    /**
+     * An error has stopped a replica. The probes may all miss such errors, and each would silence one more group that this node leads,
+     * so for a while the disk counts as slow.
+     */
+    public synchronized void erred() {
+        erredNanos = OptionalLong.of(clock.nanoTime());
+    }
+
+    private boolean hasErredLately() {
+        return erredNanos.isPresent() && nanosSince(erredNanos) < ERROR_COUNTS_NANOS;
+    }
+
+    /** Whether every probe has been slow for some time, or has failed, or the disk has lately {@link #erred}. */
     public synchronized boolean isSlow() {
-        return nanosSince(slowSinceNanos) > PATIENCE_NANOS;
+        return nanosSince(slowSinceNanos) > PATIENCE_NANOS || hasErredLately();
     }
 
     /** For how long the disk has hung, failed or been full. */
@@ -89,9 +105,10 @@ public final class OwnDisk {
         return Duration.ofNanos(nanosSince(waitingSinceNanos));
     }
 
-    /** How long a sync takes, at least. */
+    /** How long a sync takes, at least. One that fails holds its group up as long as a silent leader does. */
     synchronized long delayNanos() {
-        return Math.max(lastTookNanos, nanosSince(waitingSinceNanos));
+        long probed = Math.max(lastTookNanos, nanosSince(waitingSinceNanos));
+        return hasErredLately() ? Math.max(probed, PATIENCE_NANOS) : probed;
     }
 
     /** By comparison, so that where all disks are slow no lead moves. */

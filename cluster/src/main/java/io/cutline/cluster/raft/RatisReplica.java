@@ -1,5 +1,7 @@
 package io.cutline.cluster.raft;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Transport;
@@ -360,9 +362,20 @@ final class RatisReplica implements RaftReplica, LogView {
         return null;
     }
 
+    /** A damaged file, and entries that the group has lost, tell of one replica only. */
+    private static boolean isOfTheDisk(Throwable failure) {
+        List<Throwable> causes = Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+        return causes.stream().anyMatch(IOException.class::isInstance)
+                && causes.stream()
+                        .noneMatch(cause -> cause instanceof CorruptReplicaException || cause instanceof LostEntriesException);
+    }
+
     private void fail(Throwable failure) {
         if (stopped.compareAndSet(false, true)) {
             LOG.warn("The replica of group {} has failed", wiring.group(), failure);
+            if (isOfTheDisk(failure)) {
+                host.health().disk().erred();
+            }
             recoveryElection.stop();
             Thread.ofPlatform().name("raft-failure").daemon().start(() -> {
                 shutDown();

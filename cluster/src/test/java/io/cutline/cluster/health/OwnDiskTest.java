@@ -68,6 +68,23 @@ class OwnDiskTest {
     }
 
     @Test
+    void soDoesOneWhoseErrorsTheProbesMiss() {
+        health.get("a").disk().erred();
+        sim.run(Duration.ofSeconds(2));
+        assertThat(health.get("a").withMuchFasterDisks(VOTERS)).containsExactly("b", "c");
+        assertThroughout(Peer.PROBATION, () -> assertThat(health.get("b").isFitToLead("a", VOTERS)).isFalse());
+        assertThatNoneLags();
+        sim.run(Duration.ofSeconds(11));
+        assertThat(health.get("b").isFitToLead("a", VOTERS)).isTrue();
+    }
+
+    @Test
+    void whereAllErrNoneLags() {
+        health.values().forEach(node -> node.disk().erred());
+        assertThroughout(Duration.ofSeconds(9), this::assertThatNoneLags);
+    }
+
+    @Test
     void itMayLeadAgainAfterItsProbation() {
         syncMillis.put("a", 700);
         sim.run(Duration.ofSeconds(5));

@@ -65,6 +65,18 @@ class DamageTest {
 
     /** A file in the place of the log's folder makes every later write to it fail. */
     @Test
+    void anErrorThatStopsAReplicaCountsAgainstItsDisk() throws IOException {
+        try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
+            group.assertWhole();
+            Node leader = group.leader("a");
+            assertThat(leader.health.disk().isSlow()).isFalse();
+            leader.machine.broken = true;
+            var _ = leader.replica.submit(leader.term(), new byte[1]);
+            eventually().until(leader.health.disk()::isSlow);
+        }
+    }
+
+    @Test
     void aLogThatCannotBeWrittenFailsItsReplicaAsLeaderOrFollower() throws IOException {
         try (TestGroup group = new TestGroup(folder, "a", "b", "c")) {
             for (String name : List.of("a", "b")) {
