@@ -1,7 +1,5 @@
 package io.cutline.cluster.raft;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.BootClock;
 import io.cutline.core.rpc.Transport;
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,6 +20,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -364,10 +364,12 @@ final class RatisReplica implements RaftReplica, LogView {
 
     /** A damaged file, and entries that the group has lost, tell of one replica only. */
     private static boolean isOfTheDisk(Throwable failure) {
-        List<Throwable> causes = Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
+        List<Throwable> causes =
+                Stream.iterate(failure, Objects::nonNull, Throwable::getCause).toList();
         return causes.stream().anyMatch(IOException.class::isInstance)
                 && causes.stream()
-                        .noneMatch(cause -> cause instanceof CorruptReplicaException || cause instanceof LostEntriesException);
+                        .noneMatch(cause ->
+                                cause instanceof CorruptReplicaException || cause instanceof LostEntriesException);
     }
 
     private void fail(Throwable failure) {

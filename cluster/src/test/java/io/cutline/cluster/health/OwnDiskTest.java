@@ -72,7 +72,9 @@ class OwnDiskTest {
         health.get("a").disk().erred();
         sim.run(Duration.ofSeconds(2));
         assertThat(health.get("a").withMuchFasterDisks(VOTERS)).containsExactly("b", "c");
-        assertThroughout(Peer.PROBATION, () -> assertThat(health.get("b").isFitToLead("a", VOTERS)).isFalse());
+        assertThroughout(
+                Peer.PROBATION,
+                () -> assertThat(health.get("b").isFitToLead("a", VOTERS)).isFalse());
         assertThatNoneLags();
         sim.run(Duration.ofSeconds(11));
         assertThat(health.get("b").isFitToLead("a", VOTERS)).isTrue();

@@ -51,7 +51,8 @@ final class AdminCommand {
 
     @Command(
             name = "accept-metadata-loss",
-            description = "Lets the metadata go on with the voters that are up. Recently created indices may be lost.")
+            description =
+                    "Lets the metadata go on with the voters that are up. Recently created indices may be lost, and recent changes to users undone.")
     void acceptMetadataLoss() throws IOException {
         call("POST", "/_cluster/_accept_metadata_loss");
     }

@@ -1,0 +1,13 @@
+# A node that was paused answered without a field that had been added
+
+**How it showed.** A tester of the core found it (`repro/woken_node_misses_new_field.py`). A node was paused for 3 s while `PUT /_mapping` answered 200. When it woke, `GET /_mapping` and `SELECT *` lacked the field.
+A subquery took the field's name for a column of the outer query, so a count of 1 was 10.
+
+**Cause.** A new field was acknowledged once the responsive nodes had it. A silent node's lease lasts 10 s, and it asks the metadata only about a name that it cannot find at all.
+
+**Fix.** The request now waits as [a deletion](deleting-an-index.md) does: until every node has the change or has surely lost its lease. The metadata's leader says when. If it does not, 10.5 s are enough, since a later lease comes with the change.
+A new index needs no such wait, as its name cannot be taken for another's.
+
+**Tests.** `LateFieldsTest.aNodeThatSlept…` on real processes, and two cases of `LeaseSimulationTest`. Each failed with the old wait.
+
+**Cost.** Beside a node that has just gone silent, or within 10.5 s of a failover of the metadata while any node is down, adding a field takes up to 10.5 s. There is one new call, `meta.leased`.
