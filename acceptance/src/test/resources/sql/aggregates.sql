@@ -75,3 +75,12 @@ SELECT (SELECT count((SELECT 1 WHERE EXISTS (SELECT m.id)))) FROM makers m
 SELECT (SELECT sum((SELECT s.qty)) / count((SELECT s.qty))) FROM sales s GROUP BY qty
 SELECT (SELECT (SELECT s.qty) + sum((SELECT s.qty))) FROM sales s GROUP BY qty
 SELECT (SELECT max((SELECT m.id)) + min((SELECT m.id))) FROM makers m
+
+-- The whole row of a join with an alias is there even where one of its indices is not
+unsupported SELECT count(j.*) FROM (makers m RIGHT JOIN sales s USING (code)) j
+unsupported SELECT count(j.*) FROM (makers m LEFT JOIN sales s USING (code)) j
+unsupported SELECT count(j.*), count(*) FROM makers k LEFT JOIN (makers m RIGHT JOIN sales s ON m.code = s.code) j ON j.qty = k.id
+unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s JOIN makers USING (code)) j
+SELECT count(m.*), count(s.*) FROM makers m FULL JOIN sales s USING (code)
+unsupported SELECT count(j.*) FROM (makers m FULL JOIN sales s USING (code)) j
+unsupported SELECT count(j.*) FROM ((SELECT code FROM sales) s LEFT JOIN makers USING (code)) j

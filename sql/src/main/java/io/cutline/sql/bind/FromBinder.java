@@ -92,7 +92,7 @@ final class FromBinder {
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
         List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));
         List<Field> fields = IntStream.range(0, columns.size())
-                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size()))
+                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size()).markingRow(columns.get(i).equals(Column.ID)))
                 .toList();
         return new Source(new Node.Scan(name, columns, variables), Names.table(name, fields));
     }
@@ -115,7 +115,7 @@ final class FromBinder {
         Source left = from(join.left(), lateral);
         boolean seesLeft = join.type() == JoinType.INNER || join.type() == JoinType.LEFT;
         Source right = from(join.right(), seesLeft ? lateral.nest(left.names(), "FROM") : lateral);
-        Names both = left.names().plus(right.names(), join.at());
+        Names both = left.names().plus(right.names(), join.at()).joined();
         return switch (join.on()) {
             case Query.On(Term term) -> {
                 Expr condition = new TermBinder(binder, outer.nest(both, "JOIN conditions")).condition(term, "JOIN/ON");

@@ -25,8 +25,13 @@ record Names(List<Field> fields, Map<String, List<Field>> tables) {
      * @param value a variable, or for a column of USING perhaps a cast or a COALESCE of variables
      * @param hidden whether {@code *} leaves it out
      * @param declared plain for every column. An operand that is a parameter has yet to pass {@link Conversions}
+     * @param marksRow whether it is NULL just where an outer join has made up the whole row of its table
      */
-    record Field(String name, Expr value, ObjectType object, boolean hidden, Declared declared) {
+    record Field(String name, Expr value, ObjectType object, boolean hidden, Declared declared, boolean marksRow) {
+        Field(String name, Expr value, ObjectType object, boolean hidden, Declared declared) {
+            this(name, value, object, hidden, declared, false);
+        }
+
         Field(String name, Expr value, ObjectType object, boolean hidden) {
             this(name, value, object, hidden, Declared.PLAIN);
         }
@@ -36,7 +41,11 @@ record Names(List<Field> fields, Map<String, List<Field>> tables) {
         }
 
         Field with(Expr other) {
-            return new Field(name, other, object, hidden, declared);
+            return new Field(name, other, object, hidden, declared, marksRow);
+        }
+
+        Field markingRow(boolean marks) {
+            return new Field(name, value, object, hidden, declared, marks);
         }
     }
 
@@ -56,6 +65,11 @@ record Names(List<Field> fields, Map<String, List<Field>> tables) {
             }
         });
         return new Names(Lists.concat(fields, more.fields), both);
+    }
+
+    /** These names as those of a join, whose row may be there without any one of its tables' rows. */
+    Names joined() {
+        return new Names(Lists.map(fields, field -> field.markingRow(false)), tables);
     }
 
     BitSet variables() {

@@ -1,7 +1,6 @@
 package io.cutline.sql.bind;
 
 import io.cutline.core.ErrorCode;
-import io.cutline.core.data.Column;
 import io.cutline.core.expr.Expr;
 import io.cutline.plan.algebra.Lists;
 import io.cutline.sql.bind.Names.Field;
@@ -90,7 +89,7 @@ record Scope(Scope parent, Names names, Map<String, Output> with, String clause,
     Expr id(Term.Star row) {
         String table = String.join(".", withoutSchema(row.table()));
         return table(table).orElseThrow(() -> noTable(table, row.at())).stream()
-                .filter(field -> field.hidden() && field.name().equals(Column.ID.name()))
+                .filter(Field::marksRow)
                 .map(Field::value)
                 .findFirst()
                 .orElseThrow(() -> SqlException.unsupported("a whole row as a value", row.at()));

@@ -61,6 +61,13 @@ class SessionTest {
     }
 
     @Test
+    void punctuationInTheNameOfAnEncodingIsIgnored() {
+        run("SET client_encoding = '''utf-8'''");
+        run("SET client_encoding = 'UTF_8'");
+        fails("SET client_encoding = '''latin1'''", ErrorCode.UNSUPPORTED);
+    }
+
+    @Test
     void aSearchPathThatWouldGiveNamesAnotherMeaningIsRefused() {
         run("SET search_path = nowhere, public, pg_catalog");
         run("RESET search_path");
