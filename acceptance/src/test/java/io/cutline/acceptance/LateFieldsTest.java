@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cutline.harness.local.LocalCluster;
 import io.cutline.tools.client.Json;
 import io.cutline.tools.client.RestClient;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -32,6 +36,29 @@ class LateFieldsTest {
     @AfterAll
     static void stop() {
         cluster.close();
+    }
+
+    @Test
+    void aNodeThatSleptWhileAFieldWasAddedDoesNotAnswerWithoutIt() throws IOException {
+        cluster.rest(0).put("/slept", "{}").require();
+        cluster.awaitGreen();
+        int awake = cluster.holderOf("metadata_leader").orElseThrow();
+        int sleeper = (awake + 1) % NODES;
+        URI address = URI.create("http://" + cluster.node(sleeper).http());
+        try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+            cluster.pause(sleeper);
+            try {
+                cluster.rest(awake).put("/slept/_mapping", FIELDS).require();
+                socket.getOutputStream()
+                        .write("GET /slept/_mapping HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+                                .getBytes(StandardCharsets.UTF_8));
+            } finally {
+                cluster.resume(sleeper);
+            }
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .containsAnyOf("\"tag\"", "HTTP/1.1 503");
+        }
+        cluster.awaitGreen();
     }
 
     @Test

@@ -152,8 +152,11 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
             if (rescued) {
                 settleTypes(wanted, fields);
             }
-            change(command);
+            // A node that lacked the field would leave it out of *, and could take its name for an outer query's
+            // column.
+            CompletableFuture<Void> known = metadata.spreadToLeased(change(command));
             documents.pushMapping(awaitOpen(index)).get();
+            known.get();
         });
     }
 

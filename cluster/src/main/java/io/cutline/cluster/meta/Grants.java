@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -72,12 +73,16 @@ final class Grants {
     }
 
     private boolean noneCanAnswer(Deletion deletion, ClusterState state, long nowNanos) {
+        return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
+                || everyHolder(node -> hasClosed(node, deletion), state, nowNanos);
+    }
+
+    /** Whether this is true of every node that may hold a lease. A node cannot speak for its predecessor. */
+    boolean everyHolder(Predicate<String> test, ClusterState state, long nowNanos) {
         Set<String> holders = new HashSet<>(state.nodes().keySet());
         holders.addAll(lastAsked.keySet());
-        return nowNanos - seenNanos.get(deletion.index()) > LAPSED_NANOS
-                || holders.stream()
-                        .allMatch(node ->
-                                (hasClosed(node, deletion) && !state.isSupplanting(node)) || hasLapsed(node, nowNanos));
+        return holders.stream()
+                .allMatch(node -> (test.test(node) && !state.isSupplanting(node)) || hasLapsed(node, nowNanos));
     }
 
     private boolean hasClosed(String node, Deletion deletion) {

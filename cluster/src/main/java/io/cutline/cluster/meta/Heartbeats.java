@@ -110,7 +110,11 @@ final class Heartbeats {
         long silentNanos = MembershipTimeouts.of(state).silent().toNanos();
         return state.nodes().keySet().stream()
                 .filter(node -> state.isUp(node) && silenceNanos(node, nowNanos) < silentNanos)
-                .allMatch(node -> beats.containsKey(node) && beats.get(node).version() >= version);
+                .allMatch(node -> has(node, version));
+    }
+
+    boolean has(String node, long version) {
+        return beats.containsKey(node) && beats.get(node).version() >= version;
     }
 
     private long silenceNanos(String node, long nowNanos) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A node's lease on its view of the metadata. While it lasts, no deletion that the node has not heard of is acknowledged.
+ * A node's lease on its view of the metadata. While it lasts, no deletion and no new field that the node has not heard of is acknowledged.
  * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
  * Thread-safe.
  */

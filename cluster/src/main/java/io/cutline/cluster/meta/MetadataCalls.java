@@ -68,6 +68,10 @@ final class MetadataCalls {
     /** Answered when every responsive node has this version. */
     static final Rpc<Long, Rpc.Empty> SPREAD = Rpc.of("meta.spread", Rpc.Lane.CONTROL, Long.class, Rpc.Empty.class);
 
+    /** Says whether every node that may hold a lease has this version. It waits for that as long as {@link #SPREAD} may. */
+    static final Rpc<Long, Boolean> SPREAD_TO_LEASED =
+            Rpc.of("meta.leased", Rpc.Lane.CONTROL, Long.class, Boolean.class);
+
     static final Rpc<Word, Rpc.Empty> WORD = Rpc.of("meta.word", Rpc.Lane.CONTROL, Word.class, Rpc.Empty.class);
 
     /** The one call that any node answers, by passing it on as {@link #WORD}. */

@@ -223,6 +223,26 @@ public final class MetadataClient implements Catalog {
                         state().version() >= version ? CompletableFuture.completedFuture(state()) : syncPatiently());
     }
 
+    /**
+     * Completes once no node can hold a lease on a state older than this committed version. Beside a node that has just gone silent
+     * that takes as long as a lease, and never longer, since any later one comes with the version.
+     */
+    public CompletableFuture<Void> spreadToLeased(long version) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Scheduler.Timer timer = scheduler.schedule(Lease.surelyLapsed(Lease.LENGTH), () -> done.complete(null));
+        done.whenComplete((_, _) -> timer.cancel());
+        attempt(
+                node -> transport
+                        .call(node, MetadataCalls.SPREAD_TO_LEASED, version, MetadataCalls.SPREAD_LIMIT.plusSeconds(1))
+                        .thenAccept(known -> {
+                            if (!known) {
+                                throw ErrorCode.UNAVAILABLE.error("a node with a lease has yet to hear of the change");
+                            }
+                        }),
+                done);
+        return done;
+    }
+
     private <Q, R> CompletableFuture<R> callLeader(Rpc<Q, R> rpc, Q request, Duration timeout, Duration patience) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         Scheduler.Timer timer = scheduler.schedule(

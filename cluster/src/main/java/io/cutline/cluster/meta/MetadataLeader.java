@@ -154,9 +154,17 @@ final class MetadataLeader {
     }
 
     CompletableFuture<Rpc.Empty> spread(long version) {
-        Held held = held(
-                () -> heartbeats.allResponsiveHave(version, replica.state(), scheduler.nanoTime()),
-                MetadataCalls.SPREAD_LIMIT);
+        return spreadUntil(() -> heartbeats.allResponsiveHave(version, replica.state(), scheduler.nanoTime()));
+    }
+
+    CompletableFuture<Boolean> spreadToLeased(long version) {
+        BooleanSupplier known = () -> replica.state().version() >= version
+                && grants.everyHolder(node -> heartbeats.has(node, version), replica.state(), scheduler.nanoTime());
+        return spreadUntil(known).thenApply(_ -> known.getAsBoolean());
+    }
+
+    private CompletableFuture<Rpc.Empty> spreadUntil(BooleanSupplier ready) {
+        Held held = held(ready, MetadataCalls.SPREAD_LIMIT);
         spreads.add(held);
         releaseSpreads();
         return held.released();

@@ -41,6 +41,7 @@ public final class MetadataService implements MetadataBlob {
         serve(transport, MetadataCalls.SYNC, MetadataLeader::sync);
         serve(transport, MetadataCalls.SUBMIT, MetadataLeader::submit);
         serve(transport, MetadataCalls.SPREAD, MetadataLeader::spread);
+        serve(transport, MetadataCalls.SPREAD_TO_LEASED, MetadataLeader::spreadToLeased);
         serve(transport, MetadataCalls.WORD, MetadataLeader::hearOf);
         transport.serve(
                 MetadataCalls.PASS_WORD_ON,

@@ -98,6 +98,29 @@ class LeaseSimulationTest {
         assertThat(world.timeToDelete()).isLessThan(Duration.ofSeconds(1));
     }
 
+    @Test
+    void onceAChangeHasSpreadToTheLeasedNoNodeWithALeaseLacksIt() {
+        Seeds.run(50, 500, seed -> {
+            World world = new World(seed);
+            for (int step = 0; step < 30; step++) {
+                world.fault();
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(1000)));
+                world.changeAndSpread(world.any(NODES));
+                world.sim.run(Duration.ofMillis(world.sim.random().nextInt(8000)));
+            }
+            assertThat(world.spread).isPositive();
+        });
+    }
+
+    @Test
+    void thatWaitsForADeadNodeOnlyUntilItsLeaseHasLapsed() {
+        World world = new World(1);
+        assertThat(world.timeToSpread()).isLessThan(Duration.ofSeconds(1));
+        world.sim.node("n4").orElseThrow().crash();
+        assertThat(world.timeToSpread()).isBetween(Duration.ofSeconds(8), Duration.ofSeconds(11));
+        assertThat(world.timeToSpread()).isLessThan(Duration.ofSeconds(1));
+    }
+
     private final class World {
         final Simulation sim;
         final ModelLog<byte[]> log;
@@ -109,6 +132,9 @@ class LeaseSimulationTest {
         private final MetadataMachine truth;
 
         private final Set<UUID> existed = new HashSet<>();
+        /** The highest version that is said to have reached every node with a lease. */
+        private long spread;
+
         private int applied;
         private int created;
 
@@ -172,6 +198,9 @@ class LeaseSimulationTest {
                 if (known.isPresent() && finished.contains(known.get().uuid()) && isLeased(node)) {
                     throw new AssertionError(node + " can answer from a deleted index");
                 }
+                if (clients.get(node).state().version() < spread && isLeased(node)) {
+                    throw new AssertionError(node + " can answer without a change that has spread");
+                }
             }
             for (UUID index : finished) {
                 if (HOLDERS.stream()
@@ -202,6 +231,20 @@ class LeaseSimulationTest {
             GroupInfo group = new GroupInfo(id, 0, 1, HOLDERS, HOLDERS);
             return new Command.CreateIndex(
                     new IndexInfo("a", id, 0, true, IndexSettings.DEFAULT, Mapping.EMPTY, List.of(group)));
+        }
+
+        CompletableFuture<Void> changeAndSpread(String node) {
+            MetadataClient client = clients.get(node);
+            Command change = new Command.Drain("n4", !agreed().nodes().get("n4").draining());
+            return client.submit(change)
+                    .thenCompose(version ->
+                            client.spreadToLeased(version).thenRun(() -> spread = Math.max(spread, version)));
+        }
+
+        Duration timeToSpread() {
+            long start = sim.nowNanos();
+            sim.runUntil(changeAndSpread("n1")::isDone, Duration.ofMinutes(1));
+            return Duration.ofNanos(sim.nowNanos() - start);
         }
 
         Duration timeToDelete() {

@@ -92,7 +92,8 @@ final class FromBinder {
         List<Column> columns = Lists.concat(Lists.map(mapped, Mapping.Field::column), Column.HIDDEN);
         List<Ref> variables = Lists.map(columns, column -> workspace.fresh(column.type()));
         List<Field> fields = IntStream.range(0, columns.size())
-                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size()).markingRow(columns.get(i).equals(Column.ID)))
+                .mapToObj(i -> new Field(columns.get(i).name(), variables.get(i), ObjectType.NONE, i >= mapped.size())
+                        .markingRow(columns.get(i).equals(Column.ID)))
                 .toList();
         return new Source(new Node.Scan(name, columns, variables), Names.table(name, fields));
     }
