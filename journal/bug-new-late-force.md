@@ -46,6 +46,8 @@ acknowledged writes that were then set aside: 18 of 47, in both of two runs. A n
 
 ## Left open
 
+For a node that had hung, both cases below have [since been fixed](bug-new-loss-notices.md), in another way than is sketched here.
+
 The leader can still lose its majority between that confirmation and the entry's commit, which is about two round trips. The entry then waits as before.
 The command's 503 and the manual now say that it may still take effect, and that the absent nodes must stay stopped until the metadata has a leader.
 `repro/stuck_accept_data_loss_empties_returned_index.py` widens the window with a slow link, and lost 18 of 47 later writes, in both of two runs. With `heeded` it loses none.

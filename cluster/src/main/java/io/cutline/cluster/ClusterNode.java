@@ -18,6 +18,7 @@ import io.cutline.cluster.net.NettyTransport;
 import io.cutline.cluster.raft.RaftHost;
 import io.cutline.cluster.raft.RaftSettings;
 import io.cutline.cluster.raft.RatisHost;
+import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.recovery.ReplicaManager;
 import io.cutline.cluster.state.Admin;
@@ -109,9 +110,16 @@ public final class ClusterNode implements AutoCloseable {
                 health.disk()::isSlow);
         metadata = new MetadataService(detours, raft, scheduler, config.rebuildAfter(), new SecureRandom());
         logins = new Logins(detours.withoutPings(), scheduler, catalog::state, catalog::holdsLease);
+        LossNotices notices = new LossNotices(
+                detours,
+                own(new ThreadScheduler("loss notices", BootClock::nanoTime)),
+                catalog,
+                folder.lossNotices(),
+                Thread::startVirtualThread);
         data = own(new DataService(
                 detours,
                 catalog,
+                notices::noneAbout,
                 raft,
                 shardStore,
                 new WriteAdmission(config.data(), memory.child(MemoryUse.WRITES)),

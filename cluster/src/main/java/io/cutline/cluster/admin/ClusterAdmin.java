@@ -7,6 +7,7 @@ import io.cutline.cluster.meta.IndexRules;
 import io.cutline.cluster.meta.MetadataClient;
 import io.cutline.cluster.placement.InitialPlacement;
 import io.cutline.cluster.raft.RaftReplica;
+import io.cutline.cluster.recovery.LossNotices;
 import io.cutline.cluster.recovery.ReplicaCalls;
 import io.cutline.cluster.state.Admin;
 import io.cutline.cluster.state.Author;
@@ -228,7 +229,9 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
                     .filter(node -> !survey.reports().containsKey(node))
                     .distinct()
                     .toList();
-            long version = submitPromptly(new Command.AcceptLoss(name, changes, absent), surveyedNanos);
+            Command.AcceptLoss loss = new Command.AcceptLoss(name, changes, absent);
+            leaveNotices(loss, survey);
+            long version = submitPromptly(loss, surveyedNanos);
             metadata.spread(version).get();
             for (GroupChange change : changes) {
                 if (change.to().started()) {
@@ -272,6 +275,28 @@ public final class ClusterAdmin implements Admin, AutoCloseable {
     private Map<String, ReplicaCalls.NodeReport> askPromptly(Set<String> nodes)
             throws InterruptedException, ExecutionException {
         return Vigil.await(() -> replicas.ask(nodes), BootClock::nanoTime);
+    }
+
+    /**
+     * For an absent node that wakes while the metadata has no leader. It is sent one too, in case it has just woken. A notice holds up
+     * its groups until there is a leader, so none is left if that has gone during the survey.
+     */
+    private void leaveNotices(Command.AcceptLoss loss, Survey survey) throws InterruptedException, ExecutionException {
+        List<LossNotices.Notice> notices = loss.absent().stream()
+                .map(node -> new LossNotices.Notice(
+                        node,
+                        survey.state().version(),
+                        loss.changes().stream()
+                                .map(GroupChange::from)
+                                .filter(group -> group.isOn(node))
+                                .map(GroupInfo::id)
+                                .toList()))
+                .toList();
+        if (!notices.isEmpty()) {
+            metadata.syncPatiently().get();
+            replicas.leave(notices, survey.reports().keySet()).get();
+            replicas.leave(notices, loss.absent());
+        }
     }
 
     /**

@@ -32,6 +32,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.lucene.index.CorruptIndexException;
 
 /** The replicas of data groups that are open on this node. It answers the calls to them, and checkpoints them in turn. */
@@ -42,6 +43,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private final String self;
     private final Catalog catalog;
+    private final Function<UUID, CompletableFuture<Void>> noLossNotice;
     private final RaftHost raftHost;
     private final ShardStore store;
     private final WriteAdmission admission;
@@ -65,9 +67,11 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
 
     private volatile long spareDiskBytes;
 
+    /** @param noLossNotice fails while an operator may have given up this node's replica of a group, unknown to the catalog */
     public DataService(
             Transport transport,
             Catalog catalog,
+            Function<UUID, CompletableFuture<Void>> noLossNotice,
             RaftHost raftHost,
             ShardStore store,
             WriteAdmission admission,
@@ -76,6 +80,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
             InstantSource wallClock) {
         this.self = transport.self();
         this.catalog = catalog;
+        this.noLossNotice = noLossNotice;
         this.raftHost = raftHost;
         this.store = store;
         this.admission = admission;
@@ -113,7 +118,7 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
                     raftHost.open(group.id(), ReplicaFolder.logIn(folder, group), group.members(), machine, failed);
             GroupLeader leader = new GroupLeader(raft, machine, timeline, admission, holds, wallClock);
             GroupReplica replica = new GroupReplica(
-                    machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
+                    index, machine, timeline, raft, leader, failed, closed -> replicas.remove(group.id(), closed));
             replicas.put(group.id(), replica);
             return replica;
         } catch (IOException | RuntimeException e) {
@@ -230,12 +235,23 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
         }
     }
 
-    /** An only voter has no quorum to say that its node was replaced. It asks last, as the node may hang at any step before. */
+    /**
+     * An only voter has no quorum to say that its node was replaced, and no quorum knows that all of it was given up. Both are asked
+     * last, as the node may hang at any step before.
+     */
     private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
         CompletableFuture<GroupCalls.Reply> answer = replica.answer(request);
-        return replica.raft().status().members().size() > 1
-                ? answer
-                : answer.thenCompose(reply -> catalog.stillNamed().thenApply(_ -> reply));
+        CompletableFuture<GroupCalls.Reply> named =
+                replica.raft().status().members().size() > 1
+                        ? answer
+                        : answer.thenCompose(reply -> catalog.stillNamed().thenApply(_ -> reply));
+        return named.thenCompose(reply -> noLossNotice.apply(request.group()).thenApply(_ -> {
+            // The replica closes a moment after the catalog has the news.
+            if (replica.wasGivenUpIn(catalog.state(), self)) {
+                throw ErrorCode.UNAVAILABLE.error("an operator has given up its replica on node ", self);
+            }
+            return reply;
+        }));
     }
 
     /** Close the replicas first. */

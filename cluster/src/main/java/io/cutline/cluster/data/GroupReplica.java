@@ -2,7 +2,9 @@ package io.cutline.cluster.data;
 
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.Replica;
+import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
+import io.cutline.cluster.state.IndexInfo;
 import io.cutline.core.ErrorCode;
 import io.cutline.shard.Shard;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.function.Consumer;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
 public final class GroupReplica implements Replica, Checkpoints.Target {
+    private final IndexInfo index;
     private final GroupMachine machine;
     private final Timeline timeline;
     private final RaftReplica raft;
@@ -21,12 +24,14 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     private final Consumer<GroupReplica> onClose;
 
     GroupReplica(
+            IndexInfo index,
             GroupMachine machine,
             Timeline timeline,
             RaftReplica raft,
             GroupLeader leader,
             Consumer<Throwable> onFailure,
             Consumer<GroupReplica> onClose) {
+        this.index = index;
         this.machine = machine;
         this.timeline = timeline;
         this.raft = raft;
@@ -88,6 +93,15 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
     boolean wasLeftBehindBy(GroupInfo now, String self) {
         return now.rescue().number() > machine.group().rescue().number()
                 && !now.rescue().survivors().contains(self);
+    }
+
+    /** Whether its index has gone on without this replica, in the same group or in an empty one. */
+    boolean wasGivenUpIn(ClusterState state, String self) {
+        return state.index(index.name())
+                .filter(now -> now.uuid().equals(index.uuid()))
+                .map(now -> now.groupOf(machine.group().firstShard()))
+                .filter(now -> !now.id().equals(machine.group().id()) || wasLeftBehindBy(now, self))
+                .isPresent();
     }
 
     boolean isReadable() {

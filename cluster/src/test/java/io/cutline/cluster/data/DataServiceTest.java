@@ -12,6 +12,7 @@ import io.cutline.cluster.state.ClusterState;
 import io.cutline.cluster.state.GroupInfo;
 import io.cutline.cluster.state.IndexInfo;
 import io.cutline.cluster.state.IndexSettings;
+import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Mapping;
 import io.cutline.core.memory.MemoryPool;
@@ -34,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,6 +58,8 @@ class DataServiceTest {
         }
     };
 
+    private volatile CompletableFuture<Void> noLossNotice = CompletableFuture.completedFuture(null);
+
     @TempDir
     Path folder;
 
@@ -70,6 +74,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        _ -> noLossNotice,
                         raft,
                         store,
                         new WriteAdmission(folder),
@@ -93,6 +98,55 @@ class DataServiceTest {
         }
     }
 
+    @Test
+    void aReplicaThatIsOrMayBeGivenUpAcknowledgesNothing() throws IOException {
+        Duration patience = Duration.ofSeconds(60);
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                ThreadScheduler scheduler = new ThreadScheduler("raft");
+                RatisHost raft = new RatisHost(
+                        transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
+                DataService data = new DataService(
+                        transport,
+                        catalog,
+                        _ -> noLossNotice,
+                        raft,
+                        new ListStore(() -> {}),
+                        new WriteAdmission(folder),
+                        MemoryPool.withLimits(Map.of()),
+                        new CpuScheduler(1),
+                        InstantSource.system());
+                GroupReplica replica = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
+            var leading = (GroupCalls.Leading.Yes)
+                    await().atMost(patience).until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
+            Supplier<CompletableFuture<String>> write = () -> {
+                var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
+                var request = new GroupCalls.Request(GROUP.id(), leading.term(), leading.appliedIndex(), entry);
+                return transport
+                        .call("n0", GroupCalls.REQUEST, request, patience)
+                        .handle((reply, failure) ->
+                                failure == null ? reply.getClass().getSimpleName() : failure.getMessage());
+            };
+            assertThat(write.get().join()).isEqualTo("Done");
+
+            noLossNotice = CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("a notice"));
+            assertThat(write.get().join()).contains("a notice");
+
+            // The notice is settled by the news that the override took effect.
+            noLossNotice = new CompletableFuture<>();
+            CompletableFuture<String> held = write.get();
+            goOnWith(GroupInfo.unstarted(new UUID(0, 5), 0, 1, List.of("n1")));
+            noLossNotice.complete(null);
+            assertThat(held.join()).contains("has given up");
+
+            goOnWith(GROUP.rescuedOn(List.of("n1")));
+            assertThat(write.get().join()).contains("has given up");
+
+            goOnWith(GROUP.rescuedOn(List.of("n0")));
+            assertThat(write.get().join()).isEqualTo("Done");
+        }
+    }
+
     /** Each commit ends only once the other has begun. */
     @Test
     void aStoppingNodeCheckpointsItsReplicasSideBySide() throws IOException {
@@ -106,6 +160,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        _ -> noLossNotice,
                         raft,
                         new ListStore(commits::arriveAndAwaitAdvance),
                         new WriteAdmission(folder),
@@ -132,6 +187,7 @@ class DataServiceTest {
                 DataService data = new DataService(
                         transport,
                         catalog,
+                        _ -> noLossNotice,
                         null,
                         null,
                         new WriteAdmission(folder),

@@ -52,7 +52,9 @@ class LateOverrideTest {
     private final ThreadScheduler scheduler = new ThreadScheduler("metadata");
     private final MetadataClient client = new MetadataClient(SELF, leader, scheduler, () -> Optional.of(VOTERS));
     private final CompletableFuture<Void> askedWithoutMajority = new CompletableFuture<>();
+    private final List<String> noticesLeftWith = new CopyOnWriteArrayList<>();
     private volatile boolean hasMajority = true;
+    private volatile boolean outlastsTheSurvey;
 
     /** It loses its majority during a survey, and commits nothing. */
     private final class Leader implements Transport {
@@ -75,8 +77,12 @@ class LateOverrideTest {
                 askedWithoutMajority.complete(null);
             } else if (rpc.equals(MetadataCalls.SYNC)) {
                 askedWithoutMajority.complete(null);
-            } else if (rpc.name().equals("replicas.node")) {
+            } else if (rpc.name().equals("replicas.node") && !outlastsTheSurvey) {
                 hasMajority = false;
+            } else if (rpc.name().equals("replicas.node") && node.equals("a")) {
+                return CompletableFuture.completedFuture((R) new ReplicaCalls.NodeReport(1, Map.of()));
+            } else if (rpc.name().equals("replicas.leaveNotices") && logged.isEmpty()) {
+                noticesLeftWith.add(node);
             }
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("no answer"));
         }
@@ -96,17 +102,32 @@ class LateOverrideTest {
         scheduler.close();
     }
 
-    @Test
-    void aLeaderThatLostItsMajorityDuringTheSurveyIsSentNoLoss() {
-        try (ClusterAdmin admin = new ClusterAdmin(
+    private ClusterAdmin admin() {
+        return new ClusterAdmin(
                 client,
                 Optional::empty,
                 new ReplicaCalls(leader),
                 new StatusCollector(leader, scheduler),
-                new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client))) {
+                new Documents(leader, scheduler, new PeerHealth(leader, scheduler), client));
+    }
+
+    @Test
+    void aLeaderThatLostItsMajorityDuringTheSurveyIsSentNoLoss() {
+        try (ClusterAdmin admin = admin()) {
             CompletableFuture<Void> accepted = admin.acceptDataLoss("books");
             assertThat(CompletableFuture.anyOf(accepted, askedWithoutMajority)).succeedsWithin(PATIENCE);
             assertThat(logged).isEmpty();
+            assertThat(noticesLeftWith).isEmpty();
+        }
+    }
+
+    @Test
+    void everyNodeIsLeftANoticeBeforeALossCanBeLogged() {
+        outlastsTheSurvey = true;
+        try (ClusterAdmin admin = admin()) {
+            admin.acceptDataLoss("books");
+            await().atMost(PATIENCE).until(() -> !logged.isEmpty());
+            assertThat(noticesLeftWith).contains("a", "h");
         }
     }
 
