@@ -17,3 +17,6 @@ On three real nodes that shared three cores, a new index took writes after 4 s i
 **The cost.** The poll has one more field, which older builds skip. A disk that is slow for 4 s during a creation can leave an index with two replicas of three until the third is added. Among three nodes, the loss of another stops its writes meanwhile.
 
 **What is left.** With only two nodes that hold data, an index with replicas still waits, as existing ones do. So does a group whose start may have been forgotten, and one on a node of an older build.
+
+**Five voters, two killed and one disk hung.** The metadata then commits nothing, rightly. Once the disk was back, an index was created within 5 s, in all three runs that timed it. To restart one of the killed voters did not help, in two runs of 20 s.
+By reading, that is the rule for [a doubtful disk](doubtful-disk.md): a restarted voter counts only once a majority has admitted it, or all five have taken part in an election. Nothing was changed.
