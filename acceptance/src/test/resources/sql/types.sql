@@ -44,3 +44,13 @@ SELECT count(*) FROM pg_class WHERE relname = ANY (ARRAY['makers', 'sales']) AND
 error SELECT id = ANY (ARRAY['1']) FROM makers
 error SELECT 1 = ANY (ARRAY[1, true])
 unsupported SELECT (1, NULL::int) = ANY (ARRAY[(1, NULL::int)])
+
+-- A subquery or an outer query's column has a say in the type of a list, unless it names a column of the list's own query
+SELECT id FROM makers WHERE since::date IN ('2020-01-31 12:00', (SELECT timestamp '2024-03-01'))
+SELECT id FROM makers m WHERE since::date IN ('2020-01-31 12:00', (SELECT m.since))
+SELECT id FROM makers WHERE id IN ('1.0', (SELECT 2.5), (SELECT max(id) FROM makers))
+SELECT id, id IN ('1.0', (SELECT NULL::numeric)), id NOT IN ((SELECT 2.0), (SELECT 3)) FROM makers
+SELECT id FROM makers WHERE id + 9007199254740992 IN (9007199254740993, (SELECT 2.5::float8))
+SELECT m.id, (SELECT count(*) FROM sales WHERE qty IN ('1.0', m.rating)) FROM makers m
+SELECT country FROM makers GROUP BY 1 HAVING 2 IN ('2.0', count(*) * 1.5)
+error SELECT id FROM makers WHERE id IN ('1.0', rating)

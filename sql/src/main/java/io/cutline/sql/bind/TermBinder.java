@@ -17,6 +17,8 @@ import io.cutline.sql.parse.Declared;
 import io.cutline.sql.parse.Query;
 import io.cutline.sql.parse.SqlException;
 import io.cutline.sql.parse.Term;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -251,14 +253,26 @@ final class TermBinder {
             return Exprs.or(Lists.map(in.list(), row -> infix("=", in.value(), row)));
         }
         List<Term> terms = Lists.concat(List.of(in.value()), in.list());
-        List<Field> fields = Lists.map(terms, this::field);
+        List<Field> fields = new ArrayList<>();
+        List<List<Expr>> named = new ArrayList<>();
+        for (Term term : terms) {
+            int namedBefore = binder.namedSoFar();
+            fields.add(field(term));
+            named.add(binder.namedSince(namedBefore));
+        }
         // Items that read a column have no say in the list's type.
         List<Field> typed = fields.subList(0, 1);
         // A list of one is a plain comparison, which is of oids.
         List<Expr> values = in.list().size() > 1
                 ? alike(terms, Lists.map(fields, TermBinder::listed), typed)
                 : comparable(fields.getFirst(), fields.getLast());
-        return typing.in(values.getFirst(), values.subList(1, values.size()));
+        // To PostgreSQL an outer query's column is as a constant here, and so is a subquery that names none of this
+        // query's.
+        BitSet own = scope.names().variables();
+        return typing.in(
+                values.getFirst(),
+                values.subList(1, values.size()),
+                item -> !Terms.variables(named.get(item + 1)).intersects(own));
     }
 
     /** Unlike those of a list, the items get their one type without the value. */

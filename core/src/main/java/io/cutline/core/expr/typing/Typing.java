@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -252,15 +253,44 @@ public final class Typing {
 
     /** Items that read no column share one type with the value if they can. The others are compared one by one. */
     public Expr in(Expr value, List<Expr> list) {
-        List<Expr> constants = new ArrayList<>(List.of(value));
+        return in(value, list, item -> !readsColumn(list.get(item)));
+    }
+
+    /** @param sharesType says which items, by their places, get one type with the value if they can */
+    public Expr in(Expr value, List<Expr> list, IntPredicate sharesType) {
+        List<Expr> alike = new ArrayList<>(List.of(value));
         List<Expr> others = new ArrayList<>();
-        list.forEach(item -> (Exprs.anyMatch(item, Expr.Ref.class::isInstance) ? others : constants).add(item));
-        Optional<Type> type = constants.size() > 2 ? findCommonType(constants) : Optional.empty();
+        for (int i = 0; i < list.size(); i++) {
+            (sharesType.test(i) ? alike : others).add(list.get(i));
+        }
+        Optional<Type> type = alike.size() > 2 ? findCommonType(alike) : Optional.empty();
         List<Expr> tests = new ArrayList<>();
-        type.ifPresent(
-                common -> tests.add(foldIfConstant(new Expr.Call(Op.IN, Type.BOOLEAN, coerceAll(constants, common)))));
+        type.ifPresent(common -> tests.addAll(among(coerceAll(alike, common))));
         (type.isPresent() ? others : list).forEach(item -> tests.add(operator("=", value, item)));
         return Exprs.or(tests);
+    }
+
+    /** Tests for the first of these being one of the rest, which have its type. */
+    private List<Expr> among(List<Expr> alike) {
+        List<Expr> constants = new ArrayList<>(alike.subList(0, 1));
+        List<Expr> tests = new ArrayList<>();
+        for (Expr item : alike.subList(1, alike.size())) {
+            if (readsColumn(item)) {
+                tests.add(operator("=", alike.getFirst(), item));
+            } else {
+                constants.add(item);
+            }
+        }
+        if (constants.size() > 2) {
+            tests.addFirst(foldIfConstant(new Expr.Call(Op.IN, Type.BOOLEAN, constants)));
+        } else if (constants.size() == 2) {
+            tests.addFirst(operator("=", constants.getFirst(), constants.getLast()));
+        }
+        return tests;
+    }
+
+    private static boolean readsColumn(Expr item) {
+        return Exprs.anyMatch(item, Expr.Ref.class::isInstance);
     }
 
     /** @param escape null when there is no ESCAPE clause */
