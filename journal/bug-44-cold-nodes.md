@@ -29,7 +29,48 @@ The run that failed also had clients and a setting that this code lacks. It was 
 - 20 s do not warm a node that is short of cores. The file is saved every 30 s, so nodes that are killed sooner after their first queries have nothing to replay.
 - The old cut in seed 16 of `promise_check.py` was not traced.
 - On 57d3161, on eight cores of a busy machine, seed 223 of `bin/cutline check` had no violation in 19 faults. **Seed 302 failed:** its six cold nodes refused 997 queries, and the p99 of `age_ms` was 1.9 s. Nothing was wrong or lost.
-  Its first fault alone was then run alternately on the same cores. f5f98ea broke promise 6 for 9 queries and then for none, and 57d3161 for 5 and then 256. So both can fail there, but **the fixes may have made it worse**, as their cost in CPU would.
+  Its first fault alone was then run alternately on the same cores. f5f98ea broke promise 6 for 9 queries and then for none, and 57d3161 for 5 and then 256. So both can fail there, but **the fixes may have made it worse**, as their cost in CPU would. [One way in which they did](#the-compilers-queue-in-seed-302) is mended.
 
 **Attacked.** Someone who had not written the fix read it, and restarted one node or all of them some twenty times under load. No warm-up that was looked at took over 20.2 s, and none answered nothing.
 What a replay does beside full nodes is in [bug 59's entry](bug-59-returning-node-near-capacity.md). A folder of f5f98ea was not tried.
+
+## The compiler's queue in seed 302
+
+**Seed 302 still fails.** One cause is mended, which the other fixes had made worse. We found it by reading each kind of thread's CPU, and the JVM's queues, during these runs:
+
+```sh
+bin/cutline check --seed 302 --nodes 6 --term-cap 3 -Dcutline.task_rows=10 -Dcutline.spill_above=20000 -Dcutline.tree_above=1 -Dcutline.fan_out=2 \
+    --faults kill,pause,partition,deaf,mute,delay,loss,broken-link,lost-shard,heavy-query
+```
+
+**What refuses.** The door does, after `cutline.max_queue_wait`. Its code is that of f5f98ea. All eight cores are full throughout the first fault. The JVM's compilers have a fifth to a third of them, Raft and the applying of writes about as much, and the queries' tasks a seventh to a quarter.
+
+**Cause.** With the ahead-of-time cache, a node queued all its profiled methods for the quick compiler in its first two seconds. That compiler reads its whole queue to choose each method, so its work grows with the square of their number.
+An idle node of f5f98ea compiled 8,022 methods, for 2.5 s of that compiler's CPU. With the fixes' code it was 10,867, for 4.7 s. A busy node did not catch up: one had 5,600 methods waiting after 70 s of load, while one of f5f98ea had none after 25 s.
+
+**Fix.** [`ClassPreloader`](../server/src/main/java/io/cutline/server/cli/ClassPreloader.java) initialises 50 classes at a time, and waits while over 500 methods are queued, for 5 s in all. The idle node then took 1.5 s of that CPU, and had emptied its queue after 2 s, not 6.5.
+Under the check's load that compiler took about half as much as before. `ClassPreloaderTest` has a made-up queue, and failed with the waiting switched off. No test reads the real one.
+
+**Every run,** in order, on eight cores. The machine's other cores were busy and its speed drifted, so these few runs do not show how much the fix gains. All builds were trained. No answer was wrong and no write lost.
+
+| code | faults | violations of promise 6 | of promise 4 | slowest join in the `kill`, s |
+| --- | --- | --- | --- | --- |
+| fda7615 * | `kill` | **636** | 0 | 11.2 |
+| without `AOTCompileEagerly` * | `kill` | 0 | 0 | 5.8 |
+| f5f98ea * | `kill` | 0 | 0 | 3.8 |
+| without `AOTCompileEagerly` | `kill` | 0 | 0 | 5.5 |
+| fda7615 | `kill` | **1**, a cut of 7.5 s | **1** | 11.0 |
+| without `AOTCompileEagerly` | all | 0 | 0 | 6.5 |
+| the fix | all | **170**, and a cut aged 5.3 s | **5**, up to 3.2 s | 6.8 |
+| the fix | `kill` | **2**, refused by the node that had returned | **1** | 3.4 |
+
+In the rows marked * we read one node's queues with `jcmd`. In the first we also read its threads and its code, and it paused for up to 0.8 s, so that row overstates the harm.
+
+**Tried, and taken out: no `AOTCompileEagerly`.** That passed the seed, but broke a first load where cores are not short. One node on four cores got `standard`, and then 50 joins and 3,300 writes a second for 10 s.
+Of 510 joins it refused 322, 245 and 25. With the flag, in turns with those, it refused none, at a p99 of 1.5, 2.9 and 2.8 s. With the fix it refused none in two runs, at 2.1 and 1.7 s.
+Where many nodes share few cores, `CUTLINE_JAVA_OPTS=-XX:-AOTCompileEagerly` may still serve better.
+
+**Cost.** A node with the cache begins to join up to 5 s later: hardly later on idle cores, and by about all of that when six start at once on eight. No format or message changed.
+
+**Left.** In the whole run with the fix, the refusals began 4 s after the killed node had opened its ports. It had replayed nothing in its 20 s, since [a replay gives way](bug-59-returning-node-near-capacity.md) on full nodes. That may be the cause, but the whole run that passed had replayed nothing either.
+Nobody else has attacked this fix, and seed 512 was not run on it.

@@ -1,14 +1,22 @@
 package io.cutline.server.cli;
 
+import com.google.common.collect.Lists;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import javax.management.JMException;
+import javax.management.JMRuntimeException;
+import javax.management.ObjectName;
 
 /**
  * Gets Cutline's classes ready when a node starts. That matters most with the JVM's ahead-of-time cache, which holds profiles and no
@@ -17,6 +25,12 @@ import java.util.jar.JarFile;
 final class ClassPreloader {
     private static final String OWN_JARS = "cutline-";
     private static final String CLASS = ".class";
+    private static final int CLASSES_PER_STEP = 50;
+    private static final int SHORT_QUEUE = 500;
+    private static final Duration MOST_PACING = Duration.ofSeconds(5);
+
+    /** About the least that compiling a method takes. */
+    private static final long NANOS_PER_METHOD = 50_000;
 
     private ClassPreloader() {}
 
@@ -29,7 +43,7 @@ final class ClassPreloader {
         HotSpotDiagnosticMXBean jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
         List<String> names = classNames();
         if (!jvm.getVMOption("AOTCache").getValue().isEmpty()) {
-            names.forEach(name -> load(name, true));
+            pace(names, name -> load(name, true), ClassPreloader::queuedMethods, MOST_PACING);
         } else if (Runtime.getRuntime().availableProcessors() > 1) {
             // Asking for a class's constructors links it.
             Thread.ofPlatform()
@@ -38,6 +52,40 @@ final class ClassPreloader {
                     .start(() -> names.forEach(name -> {
                         var _ = load(name, false).getDeclaredConstructors();
                     }));
+        }
+    }
+
+    /**
+     * Initialises classes no faster than the JVM's quick compiler takes their methods, until the time is up. That compiler reads
+     * its whole queue for each method, so it never catches up with ten thousand on a busy node, and hot code stays interpreted.
+     */
+    static void pace(List<String> names, Consumer<String> initialise, LongSupplier queuedMethods, Duration most) {
+        long endNanos = System.nanoTime() + most.toNanos();
+        for (List<String> step : Lists.partition(names, CLASSES_PER_STEP)) {
+            while (System.nanoTime() - endNanos < 0) {
+                long queued = queuedMethods.getAsLong();
+                if (queued <= SHORT_QUEUE) {
+                    break;
+                }
+                LockSupport.parkNanos(queued * NANOS_PER_METHOD);
+            }
+            step.forEach(initialise);
+        }
+    }
+
+    /** Roughly how many wait for the quick compiler, or none if the JVM does not say. */
+    private static long queuedMethods() {
+        try {
+            ObjectName commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+            return ManagementFactory.getPlatformMBeanServer()
+                    .invoke(commands, "compilerQueue", null, null)
+                    .toString()
+                    .lines()
+                    .dropWhile(line -> !line.startsWith("C1 compile queue"))
+                    .takeWhile(line -> !line.startsWith("C2 compile queue"))
+                    .count();
+        } catch (JMException | JMRuntimeException _) {
+            return 0;
         }
     }
 
