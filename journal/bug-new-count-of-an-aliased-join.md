@@ -10,3 +10,5 @@ A first version counted a side that the join keeps. PostgreSQL 15 gave another a
 **Tests.** The last cases of `aggregates.sql` failed before.
 
 **Cost.** Such a count over an inner join was right, and is now refused. `count(*)` gives the same number.
+
+**Attacked.** 26 written counts ran on one node, on fda76153 and on PostgreSQL 15: over aliases, outer, natural and lateral joins, groups and subqueries. None was wrong. The only one that was right and is now refused is the inner join above.

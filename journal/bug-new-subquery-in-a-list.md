@@ -10,3 +10,8 @@
 **Tests.** The last cases of `types.sql` failed before.
 
 **Cost.** None was seen. No format or protocol changed.
+
+**Attacked.** Random lists of constants, subqueries, outer columns and aggregates, in 14 shapes of query, ran on one node, on fda76153 and on PostgreSQL 15. Of 14,453 in UTC and 4,484 in Berlin with no `timestamptz`, none was wrong or newly refused, and 168 that differed on fda76153 now agree.
+Both builds refused 333 of them with 0A000. Some 65 written cases, with parameters and catalog tables among them, found no wrong answer either.
+Of 10,049 more in Berlin, 506 differed from PostgreSQL, each with a `timestamptz`. Those that were read follow from [a `date` field being an instant](../docs/sql.md#time-zones). On fda76153, 28 of them agreed:
+the literal of `at IN ('2024-01-02 12:00', (SELECT now()))` is now a time in the session's zone, as it already was beside a plain `now()`.

@@ -11,3 +11,7 @@ A new index needs no such wait, as its name cannot be taken for another's.
 **Tests.** `LateFieldsTest.aNodeThatSlept…` on real processes, and two cases of `LeaseSimulationTest`. Each failed with the old wait.
 
 **Cost.** Beside a node that has just gone silent, or within 10.5 s of a failover of the metadata while any node is down, adding a field takes up to 10.5 s. There is one new call, `meta.leased`.
+
+**Attacked.** On three nodes under light writes, 13 fields were added: beside a paused, killed, stopped or restarting node, the metadata's leader included, and twice through two nodes at once. Each request answered 200, in 12.9 s at most. Links were not cut.
+Then 184 requests went to that node: mappings, catalog queries, writes of a wrong type, prepared statements and open transactions. None got a wrong row or an old mapping.
+But 24 were refused, after each of the six pauses that outlasted the lease. The node bound a valid query with the old mapping and gave that binding's error (42803, 42P10 or 42601), or described a `SELECT *` with the old columns and then gave 0A000. fda76153 gives the first two errors as well.
