@@ -20,3 +20,8 @@ On three real nodes that shared three cores, a new index took writes after 4 s i
 
 **Five voters, two killed and one disk hung.** The metadata then commits nothing, rightly. Once the disk was back, an index was created within 5 s, in all three runs that timed it. To restart one of the killed voters did not help, in two runs of 20 s.
 By reading, that is the rule for [a doubtful disk](doubtful-disk.md): a restarted voter counts only once a majority has admitted it, or all five have taken part in an election. Nothing was changed.
+
+**Attacked.** Someone who had not written the fix created indices of one to four copies beside one or two hung, slow or failing disks, in 59 rounds on three, four and five real nodes, with writes through every node.
+Around the replacement the disk was healed, the fault moved, another node was killed or paused, or all lost power and one its disk (14 rounds). None of 95,064 acknowledged writes was lost, no sequence number was given twice,
+and every round ended green. In one round, with two of the metadata's three disks hung, no index was created. A group of two voters acknowledged nothing with one of them dead or wiped, and lost nothing.
+Two costs showed. Beside syncs of 1.5 s, one of three groups still lacked its third voter after 100 s, and got it once the disk was well. And if one of the two voters dies first, mending the bad disk does not bring the group back: that node must return.
