@@ -37,3 +37,13 @@ A node that was cut off and never stalled asks nobody. One that wakes and reache
 the others had died with no override, and then it must take writes. That is [the case of a forced deletion](bug-08c-forced-deletion.md) again. A cut-off node could ask when its links heal, which would shorten the loss and not prevent it. It does not.
 
 Two more were found by reading, and not staged. A hypervisor that stops all of a guest's clocks hides the stall. And a host that was up with no intact replica gets no notice about itself, so it could be refilled by the woken nodes, and lead, before a stuck entry is applied.
+
+## Attacked
+
+A tester who did not write the fix ran clusters of four nodes at 6f1c558b, and lost no write.
+- **With no override,** 11,960 creates went through 15 faults: pauses of 2 to 4.5 s of one, two or all nodes, twice with a kill. None was applied twice or refused with 4xx.
+- **Overrides** succeeded beside a hung disk and for two voters of three, and a node started on a garbled `given-up`. The nodes that were given up and refilled took writes after later pauses, with the metadata's majority and without.
+- **Both overrides,** after which two of the metadata's three old voters woke while the new metadata had no leader, lost nothing in three runs. The build before the fix lost 109 of 153. By reading, an old majority that elected a leader before it heard of the new voters would settle its own notices. That did not show.
+- **One find.** 3,000 `GET`s of a 250 KB document waited for a paused leader, a peer died, and the leader ran out of its 400 MB, in 4 runs of 7. Replies under 256 KB are charged to nothing while they wait. bcb5404 ended in 1 run of 5, so the hole is older, but the wait of 2 s seems to widen it.
+
+Large clusters, full disks and overrides that fail were not tried.
