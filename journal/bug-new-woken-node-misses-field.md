@@ -15,3 +15,7 @@ A new index needs no such wait, as its name cannot be taken for another's.
 **Attacked.** On three nodes under light writes, 13 fields were added: beside a paused, killed, stopped or restarting node, the metadata's leader included, and twice through two nodes at once. Each request answered 200, in 12.9 s at most. Links were not cut.
 Then 184 requests went to that node: mappings, catalog queries, writes of a wrong type, prepared statements and open transactions. None got a wrong row or an old mapping.
 But 24 were refused, after each of the six pauses that outlasted the lease. The node bound a valid query with the old mapping and gave that binding's error (42803, 42P10 or 42601), or described a `SELECT *` with the old columns and then gave 0A000. fda76153 gives the first two errors as well.
+
+**The fix was not whole,** as its tester found (`repro/woken_node_refuses_a_valid_query.py`). The node that woke gave no wrong rows now, but it bound statements before it had its lease again. So `SELECT * FROM t ORDER BY 2` got 42P10,
+and a statement was described without the field and then failed with 0A000. A node without its lease now waits for it before it gives an error or describes a query of an index, and plans again. Two cases of `SessionTest` failed before.
+On a node that stays cut off, such a statement fails up to 4 s later than it did.

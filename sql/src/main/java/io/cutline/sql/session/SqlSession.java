@@ -19,7 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -76,10 +76,7 @@ final class SqlSession implements Session {
         if (!Parser.startsQuery(tokens)) {
             return execute(prepareOther(tokens, List.of()), List.of());
         }
-        return started(
-                tokens,
-                watch -> queries.start(
-                        new PreparedQuery(compiler, tokens, List.of(), timeZone(), false, watch), List.of(), watch));
+        return started(tokens, watch -> queries.start(plan(tokens, List.of(), false, watch), List.of(), watch));
     }
 
     @Override
@@ -121,16 +118,32 @@ final class SqlSession implements Session {
 
     private Prepared prepareQuery(List<Token> tokens, List<Type> declared, boolean described) {
         transaction.requireNotFailed();
-        // Asked before planning, so that the plan knows of every field that was acknowledged before the statement came.
-        boolean isUpToDate = host.catalog().leased().state() == Future.State.SUCCESS;
         try (CancellationToken watch = queries.watch()) {
-            PreparedQuery query =
-                    watch.compute(() -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch));
-            if (isUpToDate) {
-                query.wasCurrentIn(transaction.number());
-            }
-            return query;
+            return watch.compute(() -> plan(tokens, declared, described, watch));
         }
+    }
+
+    /** A run checks the plan, but an error or a description cannot be taken back. So those wait for a lease that has lapsed. */
+    private PreparedQuery plan(List<Token> tokens, List<Type> declared, boolean described, CancellationToken watch) {
+        Supplier<PreparedQuery> planning =
+                () -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch);
+        // Asked before planning, so that the plan knows of every field that was acknowledged before the statement came.
+        CompletableFuture<Boolean> leased = host.catalog().leased().handle((_, failure) -> failure == null);
+        if (!leased.getNow(false)) {
+            try {
+                PreparedQuery query = planning.get();
+                if (!described || query.planned().compiled().indices().isEmpty() || !watch.await(leased)) {
+                    return query;
+                }
+            } catch (CutlineException e) {
+                if (!watch.await(leased)) {
+                    throw e;
+                }
+            }
+        }
+        PreparedQuery query = planning.get();
+        query.wasCurrentIn(transaction.number());
+        return query;
     }
 
     /** Parses them all, and gives the last. */

@@ -61,6 +61,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     boolean rowsStall;
     boolean catalogLags;
     boolean leaseLapsed;
+    CompletableFuture<Void> renewal = CompletableFuture.completedFuture(null);
     boolean cutOff;
     /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
     long lastDroppedCut;
@@ -158,7 +159,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
         if (leaseLapsed && cutOff) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("out of touch"));
         }
-        return leaseLapsed ? sync() : CompletableFuture.completedFuture(known);
+        return leaseLapsed ? renewal.thenCompose(_ -> sync()) : CompletableFuture.completedFuture(known);
     }
 
     @Override

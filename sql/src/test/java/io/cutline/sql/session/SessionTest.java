@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -482,6 +483,29 @@ class SessionTest {
         node.leaseLapsed = true;
         node.drop("orders");
         fails(QUERY, ErrorCode.INDEX_NOT_FOUND);
+    }
+
+    @Test
+    void andOfAFieldWithoutWhichAQueryWouldBeInvalid() {
+        addAFieldUnheard();
+        run("SELECT * FROM growing ORDER BY 2");
+        fails("SELECT * FROM growing ORDER BY 3", ErrorCode.INVALID_COLUMN_REFERENCE);
+    }
+
+    @Test
+    void orWouldBeDescribedWrongly() {
+        addAFieldUnheard();
+        session.execute(session.prepare("SELECT * FROM growing", List.of()), List.of())
+                .close();
+        assertThat(lastQuery().plan().types()).hasSize(2);
+    }
+
+    private void addAFieldUnheard() {
+        node.create("growing", "a long");
+        node.catalogLags = true;
+        node.leaseLapsed = true;
+        node.remap("growing", "a long, b long");
+        node.renewal = new CompletableFuture<Void>().completeOnTimeout(null, 500, TimeUnit.MILLISECONDS);
     }
 
     @Test
