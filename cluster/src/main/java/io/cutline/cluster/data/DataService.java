@@ -240,12 +240,10 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      * last, as the node may hang at any step before.
      */
     private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
-        CompletableFuture<GroupCalls.Reply> answer = replica.answer(request);
-        CompletableFuture<GroupCalls.Reply> named =
-                replica.raft().status().members().size() > 1
-                        ? answer
-                        : answer.thenCompose(reply -> catalog.stillNamed().thenApply(_ -> reply));
-        return named.thenCompose(reply -> noLossNotice.apply(request.group()).thenApply(_ -> {
+        boolean hasPeers = replica.raft().status().members().size() > 1;
+        return replica.answer(request, reply -> (hasPeers ? CompletableFuture.<Void>completedFuture(null) : catalog.stillNamed())
+                .thenCompose(_ -> noLossNotice.apply(request.group()))
+                .thenApply(_ -> {
             // The replica closes a moment after the catalog has the news.
             if (replica.wasGivenUpIn(catalog.state(), self)) {
                 throw ErrorCode.UNAVAILABLE.error("an operator has given up its replica on node ", self);

@@ -42,7 +42,7 @@ public final class Documents {
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
 
-    /** A document up to this size is read without any memory being charged. A wider one takes a second call. */
+    /** A document up to this size is read without the sender's memory being charged. A wider one takes a second call. */
     static final int NARROW_BYTES = 256 << 10;
 
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);

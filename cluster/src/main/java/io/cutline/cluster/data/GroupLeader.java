@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import java.util.function.Function;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
@@ -31,6 +32,9 @@ import java.util.concurrent.atomic.AtomicReference;
 final class GroupLeader {
     /** An entry costs three syncs and a dozen threads a wake-up, whatever its size, so under load they are this far apart. */
     private static final Duration MOST_WAIT_FOR_ENTRY = Duration.ofMillis(25);
+
+    /** A document up to this size takes about as much as the call that waits for it. */
+    private static final int UNCHARGED_BYTES = 4 << 10;
 
     private final LeaderLog raft;
     private final GroupMachine machine;
@@ -81,33 +85,41 @@ final class GroupLeader {
                 : new GroupCalls.Leading.No();
     }
 
-    /** A write never blocks. A read may go to disk before it returns, and throws UncheckedIOException if that fails. */
     CompletableFuture<Reply> answer(Request request) {
+        return answer(request, CompletableFuture::completedFuture);
+    }
+
+    /**
+     * A write never blocks. A read may go to disk before it returns, and throws UncheckedIOException if that fails.
+     *
+     * @param lastCheck passes each reply on, or fails. A document stays charged while it waits there
+     */
+    CompletableFuture<Reply> answer(Request request, Function<Reply, CompletableFuture<Reply>> lastCheck) {
         RaftReplica.Status status = raft.status();
         if (status.role() != RaftReplica.Role.LEADER || status.term() != request.term()) {
-            return CompletableFuture.completedFuture(new Reply.NotLeader());
+            return lastCheck.apply(new Reply.NotLeader());
         }
         return switch (request.operation()) {
-            case Operation.Apply apply -> write(request, apply);
-            case Operation.Get get -> read(request.term(), get);
-            case Operation.GetMapping _ -> reveal(request.term(), new Result.Mapped(machine.mapping()));
+            case Operation.Apply apply -> write(request, apply).thenCompose(lastCheck);
+            case Operation.Get get -> read(request.term(), get, lastCheck);
+            case Operation.GetMapping _ -> reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(
                         request.term(),
                         new Result.Counted(machine.files().shards().stream()
                                 .mapToLong(Shard::count)
-                                .sum()));
+                                .sum())).thenCompose(lastCheck);
         };
     }
 
-    private CompletableFuture<Reply> read(long term, Operation.Get get) {
+    private CompletableFuture<Reply> read(long term, Operation.Get get, Function<Reply, CompletableFuture<Reply>> lastCheck) {
         Lookup lookup = get(get.shard(), get.id());
         int bytes = lookup instanceof Lookup.Found found ? found.source().length : 0;
         if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
-            return reveal(term, new Result.TooWide(bytes));
+            return reveal(term, new Result.TooWide(bytes)).thenCompose(lastCheck);
         }
-        if (bytes <= Documents.NARROW_BYTES) {
-            return reveal(term, new Result.Found(lookup));
+        if (bytes <= UNCHARGED_BYTES) {
+            return reveal(term, new Result.Found(lookup)).thenCompose(lastCheck);
         }
         if (!admission.admitRead(bytes)) {
             return CompletableFuture.completedFuture(new Reply.Refused(
@@ -115,7 +127,8 @@ final class GroupLeader {
         }
         // The caller gets a dependent future, so that the memory is given back even if it gives up.
         return reveal(term, new Result.Found(lookup))
-                .whenComplete((_, _) -> admission.release(bytes))
+                .thenCompose(lastCheck)
+                .whenComplete((_, _) -> admission.releaseRead(bytes))
                 .copy();
     }
 

@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import java.util.function.Function;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.ClusterState;
@@ -76,9 +77,9 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return leader.leading();
     }
 
-    CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request) {
+    CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request, Function<GroupCalls.Reply, CompletableFuture<GroupCalls.Reply>> lastCheck) {
         try {
-            return leader.answer(request);
+            return leader.answer(request, lastCheck);
         } catch (UncheckedIOException e) {
             onFailure.accept(e.getCause());
             throw ErrorCode.UNAVAILABLE.error("the leader's replica cannot be read: ", e.getMessage());

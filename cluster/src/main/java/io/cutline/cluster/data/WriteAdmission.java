@@ -1,5 +1,6 @@
 package io.cutline.cluster.data;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -19,6 +20,7 @@ public final class WriteAdmission {
     private final FileStore disk;
     private final long reserveBytes;
     private final ChildPool underWay;
+    private final AtomicLong readBytes = new AtomicLong();
 
     /** One that belongs to no node's pool. */
     WriteAdmission(Path dataFolder) throws IOException {
@@ -44,9 +46,19 @@ public final class WriteAdmission {
         return Optional.empty();
     }
 
-    /** For a large document that has been read, while it waits to be sent. Writes come first. */
+    /** For a document that has been read, while it waits to be sent. Reads get a quarter, and a wide one gives way to writes. */
     boolean admitRead(int bytes) {
-        return underWay.usedBytes() <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+        long ahead = bytes > Documents.NARROW_BYTES ? underWay.usedBytes() : readBytes.get();
+        boolean admitted = ahead <= underWay.allowanceBytes() / 4 && underWay.tryCharge(bytes);
+        if (admitted) {
+            readBytes.addAndGet(bytes);
+        }
+        return admitted;
+    }
+
+    void releaseRead(int bytes) {
+        readBytes.addAndGet(-bytes);
+        release(bytes);
     }
 
     /** True somewhat before writes are refused, which leaves time to hand over. */

@@ -1,5 +1,11 @@
 package io.cutline.cluster.data;
 
+import java.util.stream.Stream;
+import java.util.function.Function;
+import java.nio.charset.StandardCharsets;
+import io.cutline.shard.Write;
+import io.cutline.core.memory.MemoryUse;
+import io.cutline.core.memory.ChildPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -147,6 +153,53 @@ class DataServiceTest {
         }
     }
 
+    @Test
+    void documentsThatWaitToBeSentAreChargedAndTheRestRefused() throws IOException {
+        Duration patience = Duration.ofSeconds(60);
+        ChildPool writes = MemoryPool.alone(MemoryUse.WRITES, 4 << 20);
+        try (NettyTransport transport =
+                        new NettyTransport("n0", new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                ThreadScheduler scheduler = new ThreadScheduler("raft");
+                RatisHost raft = new RatisHost(
+                        transport, scheduler, new PeerHealth(transport, scheduler), RaftSettings.DEFAULT);
+                LuceneShardStore store = new LuceneShardStore(System::nanoTime);
+                DataService data = new DataService(
+                        transport,
+                        catalog,
+                        _ -> noLossNotice,
+                        raft,
+                        store,
+                        new WriteAdmission(folder, writes),
+                        MemoryPool.withLimits(Map.of()),
+                        new CpuScheduler(1),
+                        InstantSource.system());
+                GroupReplica replica = data.open(INDEX, GROUP, folder.resolve("replica"), _ -> {})) {
+            var leading = (GroupCalls.Leading.Yes)
+                    await().atMost(patience).until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
+            Function<GroupCalls.Operation, CompletableFuture<GroupCalls.Reply>> send = operation -> transport.call(
+                    "n0",
+                    GroupCalls.REQUEST,
+                    new GroupCalls.Request(GROUP.id(), leading.term(), leading.appliedIndex(), operation),
+                    patience.multipliedBy(2));
+            byte[] source = "{\"a\": \"%s\"}".formatted("x".repeat(250_000)).getBytes(StandardCharsets.UTF_8);
+            var put = new WriteEntry.ShardWrites(0, List.of(new Write.Create("1", source)));
+            send.apply(new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(put))).join();
+
+            noLossNotice = new CompletableFuture<>();
+            List<CompletableFuture<GroupCalls.Reply>> reads = Stream.generate(
+                            () -> send.apply(new GroupCalls.Operation.Get(0, "1", 0)))
+                    .limit(40)
+                    .toList();
+            // The pool has room for 16 at the very most, and a quarter of it for 5.
+            await().atMost(patience).until(() -> reads.stream().filter(CompletableFuture::isDone).count() >= 24);
+            noLossNotice.complete(null);
+            assertThat(reads.stream().map(CompletableFuture::join))
+                    .hasAtLeastOneElementOfType(GroupCalls.Reply.Done.class)
+                    .hasAtLeastOneElementOfType(GroupCalls.Reply.Refused.class);
+            assertThat(writes.usedBytes()).isZero();
+        }
+    }
+
     /** Each commit ends only once the other has begun. */
     @Test
     void aStoppingNodeCheckpointsItsReplicasSideBySide() throws IOException {
@@ -203,7 +256,7 @@ class DataServiceTest {
                 .until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
         var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
         var request = new GroupCalls.Request(group.id(), leading.term(), leading.appliedIndex(), entry);
-        assertThat(replica.answer(request).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+        assertThat(replica.answer(request, CompletableFuture::completedFuture).join()).isInstanceOf(GroupCalls.Reply.Done.class);
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {
