@@ -73,4 +73,5 @@ Where many nodes share few cores, `CUTLINE_JAVA_OPTS=-XX:-AOTCompileEagerly` may
 **Cost.** A node with the cache begins to join up to 5 s later: hardly later on idle cores, and by about all of that when six start at once on eight. No format or message changed.
 
 **Left.** In the whole run with the fix, the refusals began 4 s after the killed node had opened its ports. It had replayed nothing in its 20 s, since [a replay gives way](bug-59-returning-node-near-capacity.md) on full nodes. That may be the cause, but the whole run that passed had replayed nothing either.
-Nobody else has attacked this fix, and seed 512 was not run on it.
+Seed 512 had no violation on this fix, and its oldest cut was 2.8 s. Its first options were not all recorded, so these were used:
+`--nodes 6 --write-rate 1000 --join-rate 10 --faults assembler-link,slow,heavy-loss,narrow,partition,kill@assembler,kill-all-lose-disk --replay-seconds 10`.

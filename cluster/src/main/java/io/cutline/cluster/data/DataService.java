@@ -241,15 +241,18 @@ public final class DataService implements LocalShards, Timelines, AutoCloseable 
      */
     private CompletableFuture<GroupCalls.Reply> answer(GroupReplica replica, GroupCalls.Request request) {
         boolean hasPeers = replica.raft().status().members().size() > 1;
-        return replica.answer(request, reply -> (hasPeers ? CompletableFuture.<Void>completedFuture(null) : catalog.stillNamed())
-                .thenCompose(_ -> noLossNotice.apply(request.group()))
-                .thenApply(_ -> {
-            // The replica closes a moment after the catalog has the news.
-            if (replica.wasGivenUpIn(catalog.state(), self)) {
-                throw ErrorCode.UNAVAILABLE.error("an operator has given up its replica on node ", self);
-            }
-            return reply;
-        }));
+        return replica.answer(
+                request,
+                reply -> (hasPeers ? CompletableFuture.<Void>completedFuture(null) : catalog.stillNamed())
+                        .thenCompose(_ -> noLossNotice.apply(request.group()))
+                        .thenApply(_ -> {
+                            // The replica closes a moment after the catalog has the news.
+                            if (replica.wasGivenUpIn(catalog.state(), self)) {
+                                throw ErrorCode.UNAVAILABLE.error(
+                                        "an operator has given up its replica on node ", self);
+                            }
+                            return reply;
+                        }));
     }
 
     /** Close the replicas first. */

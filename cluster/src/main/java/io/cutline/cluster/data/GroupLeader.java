@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import java.util.function.Function;
 import io.cutline.cluster.data.GroupCalls.Operation;
 import io.cutline.cluster.data.GroupCalls.Reply;
 import io.cutline.cluster.data.GroupCalls.Request;
@@ -27,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 
 /** Answers writes and real-time reads while a replica leads its group. Every answer passes through the timeline's hold. */
 final class GroupLeader {
@@ -102,17 +102,20 @@ final class GroupLeader {
         return switch (request.operation()) {
             case Operation.Apply apply -> write(request, apply).thenCompose(lastCheck);
             case Operation.Get get -> read(request.term(), get, lastCheck);
-            case Operation.GetMapping _ -> reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
+            case Operation.GetMapping _ ->
+                reveal(request.term(), new Result.Mapped(machine.mapping())).thenCompose(lastCheck);
             case Operation.Count _ ->
                 reveal(
-                        request.term(),
-                        new Result.Counted(machine.files().shards().stream()
-                                .mapToLong(Shard::count)
-                                .sum())).thenCompose(lastCheck);
+                                request.term(),
+                                new Result.Counted(machine.files().shards().stream()
+                                        .mapToLong(Shard::count)
+                                        .sum()))
+                        .thenCompose(lastCheck);
         };
     }
 
-    private CompletableFuture<Reply> read(long term, Operation.Get get, Function<Reply, CompletableFuture<Reply>> lastCheck) {
+    private CompletableFuture<Reply> read(
+            long term, Operation.Get get, Function<Reply, CompletableFuture<Reply>> lastCheck) {
         Lookup lookup = get(get.shard(), get.id());
         int bytes = lookup instanceof Lookup.Found found ? found.source().length : 0;
         if (get.mostBytes() > 0 && bytes > get.mostBytes()) {

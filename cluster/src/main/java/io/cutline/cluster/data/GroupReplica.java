@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import java.util.function.Function;
 import io.cutline.cluster.raft.RaftReplica;
 import io.cutline.cluster.raft.Replica;
 import io.cutline.cluster.state.ClusterState;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** This node's replica of one group: its shards, and its member of the Raft group that feeds them. */
 public final class GroupReplica implements Replica, Checkpoints.Target {
@@ -77,7 +77,8 @@ public final class GroupReplica implements Replica, Checkpoints.Target {
         return leader.leading();
     }
 
-    CompletableFuture<GroupCalls.Reply> answer(GroupCalls.Request request, Function<GroupCalls.Reply, CompletableFuture<GroupCalls.Reply>> lastCheck) {
+    CompletableFuture<GroupCalls.Reply> answer(
+            GroupCalls.Request request, Function<GroupCalls.Reply, CompletableFuture<GroupCalls.Reply>> lastCheck) {
         try {
             return leader.answer(request, lastCheck);
         } catch (UncheckedIOException e) {

@@ -1,6 +1,5 @@
 package io.cutline.cluster.data;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
@@ -11,6 +10,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Whether this node, as a leader, takes more writes: it bounds the bytes under way, and stops short of a full disk. */
 public final class WriteAdmission {

@@ -1,11 +1,5 @@
 package io.cutline.cluster.data;
 
-import java.util.stream.Stream;
-import java.util.function.Function;
-import java.nio.charset.StandardCharsets;
-import io.cutline.shard.Write;
-import io.cutline.core.memory.MemoryUse;
-import io.cutline.core.memory.ChildPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -21,16 +15,20 @@ import io.cutline.cluster.state.IndexSettings;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.cpu.CpuScheduler;
 import io.cutline.core.data.Mapping;
+import io.cutline.core.memory.ChildPool;
 import io.cutline.core.memory.MemoryPool;
+import io.cutline.core.memory.MemoryUse;
 import io.cutline.core.rpc.ThreadScheduler;
 import io.cutline.shard.ScanSpec;
 import io.cutline.shard.Scanner;
 import io.cutline.shard.Shard;
 import io.cutline.shard.ShardStore;
+import io.cutline.shard.Write;
 import io.cutline.shard.store.LuceneShardStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -41,7 +39,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -183,7 +183,8 @@ class DataServiceTest {
                     patience.multipliedBy(2));
             byte[] source = "{\"a\": \"%s\"}".formatted("x".repeat(250_000)).getBytes(StandardCharsets.UTF_8);
             var put = new WriteEntry.ShardWrites(0, List.of(new Write.Create("1", source)));
-            send.apply(new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(put))).join();
+            send.apply(new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of(put)))
+                    .join();
 
             noLossNotice = new CompletableFuture<>();
             List<CompletableFuture<GroupCalls.Reply>> reads = Stream.generate(
@@ -191,7 +192,9 @@ class DataServiceTest {
                     .limit(40)
                     .toList();
             // The pool has room for 16 at the very most, and a quarter of it for 5.
-            await().atMost(patience).until(() -> reads.stream().filter(CompletableFuture::isDone).count() >= 24);
+            await().atMost(patience)
+                    .until(() ->
+                            reads.stream().filter(CompletableFuture::isDone).count() >= 24);
             noLossNotice.complete(null);
             assertThat(reads.stream().map(CompletableFuture::join))
                     .hasAtLeastOneElementOfType(GroupCalls.Reply.Done.class)
@@ -256,7 +259,8 @@ class DataServiceTest {
                 .until(replica::leading, GroupCalls.Leading.Yes.class::isInstance);
         var entry = new GroupCalls.Operation.Apply(UUID.randomUUID(), Mapping.EMPTY, List.of());
         var request = new GroupCalls.Request(group.id(), leading.term(), leading.appliedIndex(), entry);
-        assertThat(replica.answer(request, CompletableFuture::completedFuture).join()).isInstanceOf(GroupCalls.Reply.Done.class);
+        assertThat(replica.answer(request, CompletableFuture::completedFuture).join())
+                .isInstanceOf(GroupCalls.Reply.Done.class);
     }
 
     private record ListStore(Runnable duringCommit) implements ShardStore {
