@@ -75,3 +75,6 @@ Where many nodes share few cores, `CUTLINE_JAVA_OPTS=-XX:-AOTCompileEagerly` may
 **Left.** In the whole run with the fix, the refusals began 4 s after the killed node had opened its ports. It had replayed nothing in its 20 s, since [a replay gives way](bug-59-returning-node-near-capacity.md) on full nodes. That may be the cause, but the whole run that passed had replayed nothing either.
 Seed 512 had no violation on this fix, and its oldest cut was 2.8 s. Its first options were not all recorded, so these were used:
 `--nodes 6 --write-rate 1000 --join-rate 10 --faults assembler-link,slow,heavy-loss,narrow,partition,kill@assembler,kill-all-lose-disk --replay-seconds 10`.
+
+**Attacked.** A trained node was restarted 25 times: on one core and on two, paused as it began, and with 14 sets of JVM flags, among them `-Xint`, either compiler alone, a small code cache and ZGC. Seven of the starts got SIGTERM after 0.4 to 3.5 s, and ended within 0.1 s.
+The others answered within 14 s, but for `-Xshare:off`, with which the JVM itself does not start. Six nodes also started together three times, on eight busy cores. No start was under a load of queries, and the gain was not measured.

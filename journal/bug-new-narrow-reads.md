@@ -10,3 +10,7 @@ With a heap of 400 MB the leader ran out of memory in four runs of seven. bcb540
 **Tests.** `DataServiceTest.documentsThatWaitToBeSent…` failed with the old threshold. The script said `ok` in three runs of three, with 18 answers of 429 in one.
 
 **Cost.** A `GET` of a document over 4 KB can get 429 from a leader that is overloaded. No format or protocol changed.
+
+**Attacked.** The script passed three more times. On three nodes of 400 MB, up to 256 clients read documents of 5 to 250 KB, and none of some 29,000 `GET`s was refused. Nor were 485 beside a flood of writes.
+Bursts of up to 2,500 met paused followers, a paused sender, clients that left and a deletion of the index. Some got 429, but no node ended, and `writes` was back at 0 each time.
+But **the node that is asked charged nothing for such a document.** Clients that sent eight `GET`s each and read nothing ended a lone node in three runs of three: 1,500 to 2,400 of them at 400 MB, and 4,200 at 1 GB. They ended bcb5404 too. With a document of 300 KB the node lived.

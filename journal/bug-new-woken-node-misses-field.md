@@ -19,3 +19,10 @@ But 24 were refused, after each of the six pauses that outlasted the lease. The 
 **The fix was not whole,** as its tester found (`repro/woken_node_refuses_a_valid_query.py`). The node that woke gave no wrong rows now, but it bound statements before it had its lease again. So `SELECT * FROM t ORDER BY 2` got 42P10,
 and a statement was described without the field and then failed with 0A000. A node without its lease now waits for it before it gives an error or describes a query of an index, and plans again. Two cases of `SessionTest` failed before.
 On a node that stays cut off, such a statement fails up to 4 s later than it did.
+
+**Attacked again.** The script passed. Ten statements went to a node whose links were cut, over HTTP and both SQL protocols. None hung, all obeyed a cancellation and a timeout of 1 s, and those that waited as the links healed ended within 0.3 s. The fix had brought two bugs:
+
+- **`SELECT 1` could stop a node's writes.** Without the lease, each statement left a waiter behind, and ending one read the list of all. One client that sent 1,000 to a message made a write wait 20 s and fail, in two runs of two. One to a message did not, and nor did bcb5404.
+- **A prepared query outlasted its timeout,** as Parse waited 4 s and Execute began the count anew. With a timeout of 4.2 s it took 8.2 s. bcb5404 ended it on time.
+
+A node that stays cut off also gives the old mapping's error, such as 42P10, once the 4 s are over.
