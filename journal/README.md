@@ -169,25 +169,31 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [An aggregate over a `WITH` query was taken for an outer query's](bug-new-aggregate-over-with-query.md)
 - new: [`= ANY (ARRAY[…])` was typed like `IN`](bug-new-array-typed-like-a-list.md)
 - new: [`backup` waited for ever for a node that hung](bug-new-backup-waits-for-ever.md)
+- new: [`count(j.*)` over a join with an alias was short](bug-new-count-of-an-aliased-join.md)
 - new: [A `real` or `char(n)` parameter was taken for a double or a text](bug-new-declared-parameters.md)
 - new: [A brief disk error left a replica closed for good](bug-new-disk-error-wedges-replica.md)
+- new: [asyncpg could not connect](bug-new-encoding-in-quotes.md)
 - new: [A new field failed the queries that were under way](bug-new-field-fails-queries-under-way.md)
 - new: [A wide mapping in many shards ended a node](bug-new-fields-of-many-shards.md)
 - new: [Metadata that had lost entries made nodes delete the only copies](bug-new-forgotten-replicas.md)
 - new: [An empty group took the place of one whose start the metadata had forgotten](bug-new-forgotten-start.md)
 - new: [A former voter could become a second leader](bug-new-former-voter-elected.md)
 - new: [One failed deletion of a log file left an index red](bug-new-gap-among-spare-log-files.md)
-- new: [A new index waits for a node whose disk hangs](bug-new-index-waits-for-hung-disk.md)
+- new: [A new index waited for a node whose disk hung](bug-new-index-waits-for-hung-disk.md)
 - new: [After a new field, a JDBC connection failed `SELECT *` for good](bug-new-jdbc-statement-fails-for-good.md)
 - new: [`cluster stop` missed the nodes of a start that was killed](bug-new-killed-start.md)
 - new: [An override that was paused dropped writes that came after it](bug-new-late-force.md)
 - new: [Cuts age while leads are handed back](bug-new-leads-handed-back.md)
 - new: [`load` stopped if a node died while its index opened](bug-new-load-stops-as-index-opens.md)
+- new: [A node that was given up woke and acknowledged writes](bug-new-loss-notices.md)
 - new: [After a takeover that was lost, the winner trusted the slow leader](bug-new-lost-takeover.md)
+- new: [`accept-metadata-loss` can bring back a deleted user](bug-new-metadata-loss-brings-back-user.md)
 - new: [A growing cluster forgot an index that had three replicas](bug-new-metadata-on-one-disk.md)
+- new: [A flood of reads of a middling document ended its leader](bug-new-narrow-reads.md)
 - new: [A new index held up every cut](bug-new-new-index-holds-up-cuts.md)
 - new: [An object that was joined to text gave its number](bug-new-object-names-in-text.md)
 - new: [One large document stalled its group](bug-new-one-large-document-stalls-its-group.md)
+- new: [Cuts aged beside a disk with passing errors](bug-new-passing-disk-errors.md)
 - new: [A node that missed one survey looked drained](bug-new-paused-node-looks-drained.md)
 - new: [Plans, explanations and errors were far larger than their statements](bug-new-plans-larger-than-statements.md)
 - new: [Many reads of one wide document ended nodes](bug-new-reads-of-a-wide-document.md)
@@ -200,5 +206,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [A wiped replica was told by a snapshot that it was the only voter](bug-new-snapshot-says-alone.md)
 - new: [One node's stalled log stopped all SQL](bug-new-stalled-log.md)
 - new: [A client that read steadily lost its reply](bug-new-steady-reader-dropped.md)
+- new: [A subquery in a list after `IN` had no say in the list's type](bug-new-subquery-in-a-list.md)
 - new: [One lost disk could lose writes while two voters became three](bug-new-third-voter-unheard-of.md)
 - new: [A join on many keys ended its node](bug-new-wide-self-join.md)
+- new: [A node that was paused answered without a field that had been added](bug-new-woken-node-misses-field.md)
