@@ -43,6 +43,14 @@ class WideReadTest {
             Lookup wide = documents.get(index, "wide", room::addAndGet).join();
             assertThat(((Lookup.Found) wide).source()).isEqualTo(source);
             assertThat(room).hasValueBetween(source.length / 2, 2 * source.length);
+
+            byte[] middling = ("{\"pad\":\"" + "x".repeat(250_000) + "\"}").getBytes(StandardCharsets.UTF_8);
+            documents
+                    .write(index, List.of(new Write.Index("middling", middling, Optional.empty())))
+                    .join();
+            room.set(0);
+            documents.get(index, "middling", room::addAndGet).join();
+            assertThat(room).hasValue(middling.length);
         }
     }
 }

@@ -42,7 +42,10 @@ public final class Documents {
     /** The most that a bulk waits for others to share its call to a leader. */
     private static final Duration MOST_WAIT_FOR_CALL = Duration.ofMillis(15);
 
-    /** A document up to this size is read without the sender's memory being charged. A wider one takes a second call. */
+    /** A document up to this size takes about as much as the call that waits for it, and is charged to nothing. */
+    static final int UNCHARGED_BYTES = 4 << 10;
+
+    /** A document up to this size is charged once it has come. A wider one is charged first, and takes a second call. */
     static final int NARROW_BYTES = 256 << 10;
 
     private static final Duration FORGET_EVERY = Duration.ofMinutes(1);
@@ -291,7 +294,7 @@ public final class Documents {
     /**
      * The document as of some moment during the call.
      *
-     * @param makeRoom is told how many more bytes a wide document needs, before that is fetched. It runs on a thread of its own, and may throw
+     * @param makeRoom is told how many more bytes the document needs: a wide one before it is fetched. It runs on a thread of its own, and may throw
      */
     public CompletableFuture<Lookup> get(IndexInfo index, String id, IntConsumer makeRoom) {
         UUID group = index.groupOf(index.shardOf(id)).id();
@@ -302,26 +305,31 @@ public final class Documents {
         window.bulkBegan(0, 1);
         waiting.enter();
         WriteWindow.Sent sent = window.send(group, 0);
-        return get(index, id, NARROW_BYTES, makeRoom).whenComplete((_, failure) -> {
+        return get(index, id, 0, makeRoom).whenComplete((_, failure) -> {
             sent.ended(failure == null);
             window.bulkEnded(0, 1);
             waiting.leave();
         });
     }
 
-    private CompletableFuture<Lookup> get(IndexInfo index, String id, int mostBytes, IntConsumer makeRoom) {
+    private CompletableFuture<Lookup> get(IndexInfo index, String id, int chargedBytes, IntConsumer makeRoom) {
         int shard = index.shardOf(id);
-        return LeaderCall.start(context, index, index.groupOf(shard), new Operation.Get(shard, id, mostBytes))
-                .thenCompose(result -> {
-                    if (!(result instanceof Result.TooWide(int bytes))) {
-                        return CompletableFuture.completedFuture(((Result.Found) result).lookup());
-                    }
-                    // With some to spare, since the document may be growing.
-                    int roomBytes = bytes + bytes / 8;
-                    return CompletableFuture.runAsync(
-                                    () -> makeRoom.accept(roomBytes - mostBytes), Thread::startVirtualThread)
-                            .thenCompose(_ -> get(index, id, roomBytes, makeRoom));
-                });
+        Operation get = new Operation.Get(shard, id, Math.max(chargedBytes, NARROW_BYTES));
+        return LeaderCall.start(context, index, index.groupOf(shard), get).thenCompose(result -> {
+            if (result instanceof Result.TooWide(int bytes)) {
+                // With some to spare, since the document may be growing.
+                int roomBytes = bytes + bytes / 8;
+                return charge(roomBytes - chargedBytes, makeRoom).thenCompose(_ -> get(index, id, roomBytes, makeRoom));
+            }
+            Lookup lookup = ((Result.Found) result).lookup();
+            return lookup instanceof Lookup.Found found && chargedBytes == 0 && found.source().length > UNCHARGED_BYTES
+                    ? charge(found.source().length, makeRoom).thenApply(_ -> lookup)
+                    : CompletableFuture.completedFuture(lookup);
+        });
+    }
+
+    private static CompletableFuture<Void> charge(int bytes, IntConsumer makeRoom) {
+        return CompletableFuture.runAsync(() -> makeRoom.accept(bytes), Thread::startVirtualThread);
     }
 
     /** The number of documents, with every write acknowledged before the call. Each group is counted at its own moment. */

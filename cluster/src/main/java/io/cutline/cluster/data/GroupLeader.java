@@ -33,9 +33,6 @@ final class GroupLeader {
     /** An entry costs three syncs and a dozen threads a wake-up, whatever its size, so under load they are this far apart. */
     private static final Duration MOST_WAIT_FOR_ENTRY = Duration.ofMillis(25);
 
-    /** A document up to this size takes about as much as the call that waits for it. */
-    private static final int UNCHARGED_BYTES = 4 << 10;
-
     private final LeaderLog raft;
     private final GroupMachine machine;
     private final Timeline timeline;
@@ -121,7 +118,7 @@ final class GroupLeader {
         if (get.mostBytes() > 0 && bytes > get.mostBytes()) {
             return reveal(term, new Result.TooWide(bytes)).thenCompose(lastCheck);
         }
-        if (bytes <= UNCHARGED_BYTES) {
+        if (bytes <= Documents.UNCHARGED_BYTES) {
             return reveal(term, new Result.Found(lookup)).thenCompose(lastCheck);
         }
         if (!admission.admitRead(bytes)) {

@@ -3,8 +3,9 @@ package io.cutline.cluster.meta;
 import io.cutline.core.ErrorCode;
 import io.cutline.core.rpc.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -21,7 +22,7 @@ final class Lease {
 
     private final Scheduler scheduler;
     private volatile long untilNanos;
-    private final List<CompletableFuture<Void>> waiters = new ArrayList<>();
+    private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
 
     Lease(Scheduler scheduler) {
         this.scheduler = scheduler;
@@ -69,13 +70,13 @@ final class Lease {
         Scheduler.Timer timer = scheduler.schedule(RENEWAL_PATIENCE, () -> giveUp(waiter));
         waiter.whenComplete((_, _) -> {
             timer.cancel();
-            forgetDone();
+            forget(waiter);
         });
         return waiter;
     }
 
-    private synchronized void forgetDone() {
-        waiters.removeIf(CompletableFuture::isDone);
+    private synchronized void forget(CompletableFuture<Void> waiter) {
+        waiters.remove(waiter);
     }
 
     private static void giveUp(CompletableFuture<Void> waiter) {

@@ -153,7 +153,7 @@ public final class MetadataClient implements Catalog {
         return claim.upheld();
     }
 
-    /** Whether {@link #leased} would complete at once. */
+    @Override
     public boolean holdsLease() {
         return lease.isHeld();
     }

@@ -1,6 +1,7 @@
 package io.cutline.cluster.state;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** This node's view of the metadata. */
 public interface Catalog {
@@ -13,6 +14,11 @@ public interface Catalog {
      */
     default CompletableFuture<ClusterState> leased() {
         return sync();
+    }
+
+    /** Whether {@link #leased} would complete at once. Every statement asks, so a node must answer without waiting for a lease. */
+    default boolean holdsLease() {
+        return leased().state() == Future.State.SUCCESS;
     }
 
     /**

@@ -27,6 +27,11 @@ record ReadableCatalog(Catalog whole, Caller caller) implements Catalog {
         return whole.leased().thenApply(this::readable);
     }
 
+    @Override
+    public boolean holdsLease() {
+        return whole.holdsLease();
+    }
+
     private ClusterState readable(ClusterState state) {
         return caller.may(Right.READ, Rights.EVERY_INDEX)
                 ? state

@@ -19,7 +19,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -128,15 +127,14 @@ final class SqlSession implements Session {
         Supplier<PreparedQuery> planning =
                 () -> new PreparedQuery(compiler, tokens, declared, timeZone(), described, watch);
         // Asked before planning, so that the plan knows of every field that was acknowledged before the statement came.
-        CompletableFuture<Boolean> leased = host.catalog().leased().handle((_, failure) -> failure == null);
-        if (!leased.getNow(false)) {
+        if (!host.catalog().holdsLease()) {
             try {
                 PreparedQuery query = planning.get();
-                if (!described || query.planned().compiled().indices().isEmpty() || !watch.await(leased)) {
+                if (!described || query.planned().compiled().indices().isEmpty() || !awaitLease(watch)) {
                     return query;
                 }
             } catch (CutlineException e) {
-                if (!watch.await(leased)) {
+                if (e.code() == ErrorCode.UNAVAILABLE || !awaitLease(watch)) {
                     throw e;
                 }
             }
@@ -144,6 +142,10 @@ final class SqlSession implements Session {
         PreparedQuery query = planning.get();
         query.wasCurrentIn(transaction.number());
         return query;
+    }
+
+    private boolean awaitLease(CancellationToken watch) {
+        return watch.await(host.catalog().leased().handle((_, failure) -> failure == null));
     }
 
     /** Parses them all, and gives the last. */

@@ -62,6 +62,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     boolean catalogLags;
     boolean leaseLapsed;
     CompletableFuture<Void> renewal = CompletableFuture.completedFuture(null);
+    int leasesAwaited;
     boolean cutOff;
     /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
     long lastDroppedCut;
@@ -155,7 +156,13 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     }
 
     @Override
+    public boolean holdsLease() {
+        return !leaseLapsed;
+    }
+
+    @Override
     public CompletableFuture<ClusterState> leased() {
+        leasesAwaited += leaseLapsed ? 1 : 0;
         if (leaseLapsed && cutOff) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("out of touch"));
         }

@@ -478,6 +478,15 @@ class SessionTest {
     }
 
     @Test
+    void aStatementThatNeedsNoLeaseLeavesNobodyWaitingForOne() {
+        node.leaseLapsed = true;
+        node.cutOff = true;
+        run("SELECT 1");
+        session.execute(session.prepare("SELECT 2", List.of()), List.of()).close();
+        assertThat(node.leasesAwaited).isZero();
+    }
+
+    @Test
     void aRenewedLeaseBringsNewsOfADeletion() {
         node.catalogLags = true;
         node.leaseLapsed = true;
