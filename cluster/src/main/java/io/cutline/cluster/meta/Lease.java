@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * It is timed by the node's monotonic clock from when it was asked for, so a pause or a slow reply only shortens it.
  * Thread-safe.
  */
+@SuppressWarnings("UndefinedEquals") // Waiters are told apart by their identity.
 final class Lease {
     /** Twice what a failover of the metadata may take. It is also how long a deletion waits for a node that has just gone silent. */
     static final Duration LENGTH = Duration.ofSeconds(10);

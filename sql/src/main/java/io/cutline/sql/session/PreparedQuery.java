@@ -10,6 +10,7 @@ import io.cutline.sql.Prepared;
 import io.cutline.sql.ResultTypeChanged;
 import io.cutline.sql.parse.Token;
 import io.cutline.sql.session.Compiler.Planned;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,6 +34,8 @@ final class PreparedQuery implements Prepared {
     private Zone zone;
     private Planned planned;
     private long currentIn = NO_TRANSACTION;
+    private long preparedIn = NO_TRANSACTION;
+    private Duration preparedFor = Duration.ZERO;
     private NewFields newFields = NewFields.COUNT;
 
     /** @param described whether the client may have been told its columns, which then must not change */
@@ -61,6 +64,18 @@ final class PreparedQuery implements Prepared {
     /** Notes that it was planned in this transaction, knowing of every field that had been acknowledged. */
     void wasCurrentIn(long transaction) {
         currentIn = transaction;
+    }
+
+    void wasPrepared(long transaction, Duration took) {
+        preparedIn = transaction;
+        preparedFor = took;
+    }
+
+    /** The time of its preparation, which belongs to a first run in the same transaction and to no other. */
+    Duration takeTimeSpent(long transaction) {
+        Duration spent = preparedIn == transaction ? preparedFor : Duration.ZERO;
+        preparedIn = NO_TRANSACTION;
+        return spent;
     }
 
     /** Its indices as they are now, or empty if it must be planned again. */

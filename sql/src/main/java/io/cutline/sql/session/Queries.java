@@ -14,6 +14,7 @@ import io.cutline.sql.CutReport;
 import io.cutline.sql.Result;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.session.Compiler.Planned;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -44,7 +45,14 @@ final class Queries implements QueryResult.Owner {
 
     /** Starts the clock of a statement, which from now on is the one to cancel. */
     CancellationToken watch() {
-        active = new CancellationToken(host.scheduler(), settings.duration(Setting.STATEMENT_TIMEOUT));
+        return watch(Duration.ZERO);
+    }
+
+    /** For a statement that has already taken some of its time. */
+    CancellationToken watch(Duration spent) {
+        Duration timeout = settings.duration(Setting.STATEMENT_TIMEOUT);
+        Duration left = timeout.compareTo(spent) > 0 ? timeout.minus(spent) : Duration.ofNanos(1);
+        active = new CancellationToken(host.scheduler(), timeout.isZero() ? timeout : left);
         return active;
     }
 

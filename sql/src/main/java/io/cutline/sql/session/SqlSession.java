@@ -14,6 +14,7 @@ import io.cutline.sql.parse.Declared;
 import io.cutline.sql.parse.Parser;
 import io.cutline.sql.parse.Statement;
 import io.cutline.sql.parse.Token;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -75,7 +76,8 @@ final class SqlSession implements Session {
         if (!Parser.startsQuery(tokens)) {
             return execute(prepareOther(tokens, List.of()), List.of());
         }
-        return started(tokens, watch -> queries.start(plan(tokens, List.of(), false, watch), List.of(), watch));
+        return started(
+                tokens, Duration.ZERO, watch -> queries.start(plan(tokens, List.of(), false, watch), List.of(), watch));
     }
 
     @Override
@@ -117,8 +119,12 @@ final class SqlSession implements Session {
 
     private Prepared prepareQuery(List<Token> tokens, List<Type> declared, boolean described) {
         transaction.requireNotFailed();
+        long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
-            return watch.compute(() -> plan(tokens, declared, described, watch));
+            PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
+            query.wasPrepared(
+                    transaction.number(), Duration.ofNanos(host.scheduler().nanoTime() - beganNanos));
+            return query;
         }
     }
 
@@ -173,14 +179,17 @@ final class SqlSession implements Session {
             return new CopyResult(execute(copy.query(), values), copy.format());
         }
         return guarded(() -> statement instanceof PreparedQuery query
-                ? started(query.tokens(), watch -> queries.start(query, values, watch))
+                ? started(
+                        query.tokens(),
+                        query.takeTimeSpent(transaction.number()),
+                        watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
     }
 
-    private Result started(List<Token> tokens, Function<CancellationToken, Result> query) {
+    private Result started(List<Token> tokens, Duration spent, Function<CancellationToken, Result> query) {
         transaction.requireNotFailed();
         memory.requireRoom();
-        CancellationToken watch = queries.watch();
+        CancellationToken watch = queries.watch(spent);
         host.activity().begin(host.caller(), tokens, watch);
         try {
             watch.awaitAdmission(

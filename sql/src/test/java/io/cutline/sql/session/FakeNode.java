@@ -63,6 +63,7 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
     boolean leaseLapsed;
     CompletableFuture<Void> renewal = CompletableFuture.completedFuture(null);
     int leasesAwaited;
+    Duration waitForLease = Duration.ZERO;
     boolean cutOff;
     /** Queries at cuts up to this one give so many rows, and then find that the shards have dropped it. */
     long lastDroppedCut;
@@ -162,7 +163,10 @@ final class FakeNode implements Catalog, Cuts, Engine, Scheduler {
 
     @Override
     public CompletableFuture<ClusterState> leased() {
-        leasesAwaited += leaseLapsed ? 1 : 0;
+        if (leaseLapsed) {
+            leasesAwaited++;
+            nanoTime += waitForLease.toNanos();
+        }
         if (leaseLapsed && cutOff) {
             return CompletableFuture.failedFuture(ErrorCode.UNAVAILABLE.error("out of touch"));
         }

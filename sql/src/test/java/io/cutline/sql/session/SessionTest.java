@@ -487,6 +487,23 @@ class SessionTest {
     }
 
     @Test
+    void theWaitForALeaseCountsTowardsTheTimeoutOfTheFirstRun() throws InterruptedException {
+        run("SET statement_timeout = '5s'");
+        node.leaseLapsed = true;
+        node.waitForLease = Duration.ofSeconds(4);
+        node.cutsStall = true;
+        Prepared prepared = session.prepare(QUERY, List.of());
+        var running =
+                CompletableFuture.runAsync(() -> session.execute(prepared, List.of()), Thread::startVirtualThread);
+        node.waits.take();
+        node.pass(Duration.ofSeconds(1));
+        assertThat(running.orTimeout(1, TimeUnit.MINUTES)
+                        .handle((_, failure) -> failure)
+                        .join())
+                .hasMessageContaining("statement_timeout");
+    }
+
+    @Test
     void aRenewedLeaseBringsNewsOfADeletion() {
         node.catalogLags = true;
         node.leaseLapsed = true;
