@@ -15,5 +15,4 @@ With a heap of 400 MB the leader ran out of memory in four runs of seven. bcb540
 Bursts of up to 2,500 met paused followers, a paused sender, clients that left and a deletion of the index. Some got 429, but no node ended, and `writes` was back at 0 each time.
 But **the node that is asked charged nothing for such a document.** Clients that sent eight `GET`s each and read nothing ended a lone node in three runs of three: 1,500 to 2,400 of them at 400 MB, and 4,200 at 1 GB. They ended bcb5404 too. With a document of 300 KB the node lived.
 
-**A sibling,** which the tester of that fix found and bcb5404 has too (`repro/unread_middling_documents_end_node.py`). The node that was asked charged nothing for such a document either. So some 1,500 clients that did not read their answers
-ended a healthy node of 400 MB, and 4,200 one of 1 GB. A document over 4 KB is now charged to `http_requests` when it comes, and a wide one for its whole size. The end of `WideReadTest` failed before. Such a `GET` can get 429 where requests fill their memory.
+**That is fixed too** (`repro/unread_middling_documents_end_node.py`). A document over 4 KB is now charged to `http_requests` when it comes, and a wide one for its whole size. The end of `WideReadTest` failed before. Such a `GET` can get 429 where requests fill their memory.

@@ -27,8 +27,6 @@ On a node that stays cut off, such a statement fails up to 4 s later than it did
 
 A node that stays cut off also gives the old mapping's error, such as 42P10, once the 4 s are over.
 
-**That made a new bug,** which its tester found (`repro/cheap_statements_stall_a_node_without_its_lease.py`). Every statement on a node without its lease left a waiter for it, and the end of each searched the whole list, on the metadata's thread.
-One client's `SELECT 1` then held up that node's writes for 20 s. Now only a statement that waits for the lease asks for it, and a waiter is taken out directly. `SessionTest.aStatementThatNeedsNoLease…` failed before.
+**The first is fixed** (`repro/cheap_statements_stall_a_node_without_its_lease.py`). Now only a statement that waits for the lease asks for it, and a waiter is taken out directly. `SessionTest.aStatementThatNeedsNoLease…` failed before.
 
-**And a smaller one** (`repro/prepared_query_outlasts_its_timeout_without_a_lease.py`). The wait for the lease came at Parse, and Execute began the clock anew, so a timeout of 4.2 s took 8.2 s.
-The time of a query's preparation now counts towards its first run, if that is in the same transaction. `SessionTest.theWaitForALease…` failed before.
+**So is the second** (`repro/prepared_query_outlasts_its_timeout_without_a_lease.py`). The time of a query's preparation now counts towards its first run, if that is in the same transaction. `SessionTest.theWaitForALease…` failed before.
