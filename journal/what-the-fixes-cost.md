@@ -53,4 +53,20 @@ No timed join or bulk failed or was refused in any run. Of a run's answers, 129 
 
 The two ranges overlap in every row. The host withheld more CPU from f5f98ea in all six pairs of the two profiles, so these costs may be understated. No timed join or bulk failed or was refused. Of a run's 43 answers, 18 to 22 were replayed, and were right.
 
+Both were timed again at 28379ca.
+
+| | f5f98ea | 28379ca | median |
+| --- | --- | --- | --- |
+| `standard`: joins, p50 in ms | 7.5, 7.5, 7.7 | 8.4, 8.5, 8.5 | +13% |
+| joins, p99 in ms | 31.3, 27.7, 27.7 | 32.0, 32.5, 32.4 | +17% |
+| bulks, p99 in ms | 74.5, 57.8, 64.7 | 62.2, 62.8, 63.1 | within the noise |
+| the nodes' cores | 9.5, 9.3, 9.5 | 11.4, 11.3, 11.4 | +20% |
+| `explosion`: 34 aggregates, p50 in ms | 385, 359, 337 | 390, 369, 416 | +9% |
+| 5 exports, p50 in ms | 1,141, 1,240, 1,117 | 1,355, 1,493, 1,533 | +31% |
+| joins, p99 (the slowest of 39) in ms | 1,763, 1,699, 1,527 | 2,053, 1,791, 1,903 | +12% |
+| bulks, p99 in ms | 146, 136, 147 | 198, 272, 294 | +86% |
+| the nodes' cores | 9.6, 9.6, 9.4 | 10.0, 10.5, 11.5 | +10% |
+
+On `explosion`, the bulks' p99 was worse in every pair, which the earlier timings did not show. We have not looked for the cause. The two ranges overlap only for the aggregates and for the bulks of `standard`. The host withheld 18 and 64 seconds of CPU from f5f98ea's first run of each profile, against 1 to 8 in the other runs. No timed join or bulk failed or was refused. Of a run's answers, 147 to 154 of 20,833 were replayed on `standard` and 18 to 20 of 43 on `explosion`, and were right.
+
 That is one seed, with no fault, and all the fixes up to that commit together. Each bug's entry has what its fix costs in availability and in formats.
