@@ -32,7 +32,9 @@ A node that stays cut off also gives the old mapping's error, such as 42P10, onc
 **So is the second** (`repro/prepared_query_outlasts_its_timeout_without_a_lease.py`). The time of a query's preparation now counts towards its first run, if that is in the same transaction. `SessionTest.theWaitForALease…` failed before.
 
 **Attacked a third time.** The last two scripts passed. On a healthy cluster with a timeout of 1.5 s, nothing failed among 104 JDBC queries and `COPY`s, with cursors and idle transactions, and 1,000 queries in psycopg's pipelines. Nor did 150 over HTTP.
-On a node whose two peers were paused, a prepared query, a cursor and `COPY` ended at their timeout of 4.2 s, a cancellation was obeyed, and a query that waited as the peers woke was answered. Two edges remain:
+On a node whose two peers were paused, a prepared query, a cursor and `COPY` ended at their timeout of 4.2 s, a cancellation was obeyed, and a query that waited as the peers woke was answered. Two edges were left:
 
-- **A query that psycopg prepares still takes 8.2 s there,** in two runs of two. psycopg ends its Parse with a Sync, so in autocommit the run is in another transaction. Unprepared it took 4.2 s, as it did on bcb5404.
-- **The wait stays on account for as long as its transaction lasts.** A query was prepared after `BEGIN` and waited 4 s. Once the cluster had healed and the timeout had been lowered to 2 s, its first run timed out at once.
+- **A query that psycopg prepares still took 8.2 s there,** in two runs of two. psycopg ends its Parse with a Sync, so in autocommit the run is in another transaction. Unprepared it took 4.2 s, as it did on bcb5404.
+- **The wait stayed on account for as long as its transaction lasted.** A query was prepared after `BEGIN` and waited 4 s. Once the cluster had healed and the timeout had been lowered to 2 s, its first run timed out at once.
+
+Both came of going by the transaction. The time now counts if the run follows within a second (`repro/psycopg_prepared_query_outlasts_its_timeout.py`). The same test, with a Sync added, failed before. Nobody else has attacked this last change.

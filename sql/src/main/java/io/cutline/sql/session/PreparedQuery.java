@@ -18,6 +18,9 @@ import java.util.Optional;
 final class PreparedQuery implements Prepared {
     private static final long NO_TRANSACTION = -1;
 
+    /** Time for a round trip, since a client may wait for the answer to its Parse. */
+    private static final Duration AT_ONCE = Duration.ofSeconds(1);
+
     /**
      * What this run makes of fields that were added after it was planned. PostgreSQL's locks would have kept them out
      * until the end of the transaction, so a first run there never fails for them.
@@ -34,7 +37,7 @@ final class PreparedQuery implements Prepared {
     private Zone zone;
     private Planned planned;
     private long currentIn = NO_TRANSACTION;
-    private long preparedIn = NO_TRANSACTION;
+    private long preparedAtNanos;
     private Duration preparedFor = Duration.ZERO;
     private NewFields newFields = NewFields.COUNT;
 
@@ -66,15 +69,15 @@ final class PreparedQuery implements Prepared {
         currentIn = transaction;
     }
 
-    void wasPrepared(long transaction, Duration took) {
-        preparedIn = transaction;
-        preparedFor = took;
+    void wasPrepared(long beganNanos, long endedNanos) {
+        preparedAtNanos = endedNanos;
+        preparedFor = Duration.ofNanos(endedNanos - beganNanos);
     }
 
-    /** The time of its preparation, which belongs to a first run in the same transaction and to no other. */
-    Duration takeTimeSpent(long transaction) {
-        Duration spent = preparedIn == transaction ? preparedFor : Duration.ZERO;
-        preparedIn = NO_TRANSACTION;
+    /** The time of its preparation, which belongs to a first run that follows at once and to no other. */
+    Duration takeTimeSpent(long nowNanos) {
+        Duration spent = nowNanos - preparedAtNanos < AT_ONCE.toNanos() ? preparedFor : Duration.ZERO;
+        preparedFor = Duration.ZERO;
         return spent;
     }
 

@@ -122,8 +122,7 @@ final class SqlSession implements Session {
         long beganNanos = host.scheduler().nanoTime();
         try (CancellationToken watch = queries.watch()) {
             PreparedQuery query = watch.compute(() -> plan(tokens, declared, described, watch));
-            query.wasPrepared(
-                    transaction.number(), Duration.ofNanos(host.scheduler().nanoTime() - beganNanos));
+            query.wasPrepared(beganNanos, host.scheduler().nanoTime());
             return query;
         }
     }
@@ -181,7 +180,7 @@ final class SqlSession implements Session {
         return guarded(() -> statement instanceof PreparedQuery query
                 ? started(
                         query.tokens(),
-                        query.takeTimeSpent(transaction.number()),
+                        query.takeTimeSpent(host.scheduler().nanoTime()),
                         watch -> queries.start(query, values, watch))
                 : command((PreparedCommand) statement));
     }

@@ -493,6 +493,8 @@ class SessionTest {
         node.waitForLease = Duration.ofSeconds(4);
         node.cutsStall = true;
         Prepared prepared = session.prepare(QUERY, List.of());
+        // As psycopg's Sync after its Parse does.
+        session.endImplicit();
         var running =
                 CompletableFuture.runAsync(() -> session.execute(prepared, List.of()), Thread::startVirtualThread);
         node.waits.take();
