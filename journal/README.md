@@ -179,6 +179,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [An empty group took the place of one whose start the metadata had forgotten](bug-new-forgotten-start.md)
 - new: [A former voter could become a second leader](bug-new-former-voter-elected.md)
 - new: [One failed deletion of a log file left an index red](bug-new-gap-among-spare-log-files.md)
+- new: [Voters that `accept-metadata-loss` gave up acknowledge changes that are then undone](bug-new-given-up-metadata-voters.md)
 - new: [A new index waited for a node whose disk hung](bug-new-index-waits-for-hung-disk.md)
 - new: [After a new field, a JDBC connection failed `SELECT *` for good](bug-new-jdbc-statement-fails-for-good.md)
 - new: [`cluster stop` missed the nodes of a start that was killed](bug-new-killed-start.md)

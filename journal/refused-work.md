@@ -50,3 +50,10 @@ Unless its row says so, none of these was staged again here. That f5f98ea has th
 | Tools that read more of the catalog fail, and columns are listed in no fixed order unless one is asked for | Features |
 
 Its other changes to the fault check serve its features, or only count failures by their kind.
+
+The last testers also left these small ones, with no script. No fix was tried.
+
+- Seen: a regular expression with a range that PostgreSQL rejects, such as `[\d-a]`, is taken. An infinite timestamp in binary gets 22008 and not 0A000.
+- Seen: a password with U+200B cannot log in through libpq, and setting one of only soft hyphens gives 500.
+- Seen once, and not traced: a node's death just as another's disk stopped erring left no cut until it was restarted, 15 s later. Ten bulks got 404 in one upgrade from f5f98ea, the first of them before it.
+- By reading: the update `{"o": {"g": null}}` of the source `{"o.g": 2}` leaves the column at 2. If the metadata forgets that an index was lowered to no replicas, `accept-data-loss` may prefer a stale one.
