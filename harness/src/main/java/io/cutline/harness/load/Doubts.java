@@ -30,10 +30,12 @@ public final class Doubts {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final Duration BACK_OFF = Duration.ofMillis(500);
+    private static final Duration LOOK_UP_EVERY = Duration.ofMinutes(3);
 
     private final Router router;
     private final History history;
     private final Set<Write> open = ConcurrentHashMap.newKeySet();
+    private long dueNanos = System.nanoTime() + LOOK_UP_EVERY.toNanos();
 
     public Doubts(Router router, History history) {
         this.router = router;
@@ -42,6 +44,13 @@ public final class Doubts {
 
     public void add(Write write) {
         open.add(write);
+    }
+
+    /** Call it often, from one thread. A round that a fault cut short stays due, or faults that recur could stop every round. */
+    void lookUpIfDue(long nowNanos) {
+        if (nowNanos - dueNanos >= 0 && lookUp()) {
+            dueNanos = nowNanos + LOOK_UP_EVERY.toNanos();
+        }
     }
 
     /**

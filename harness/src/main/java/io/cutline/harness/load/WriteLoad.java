@@ -33,7 +33,7 @@ public final class WriteLoad implements AutoCloseable {
 
     private static final int MOST_IN_FLIGHT = 1_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
-    private static final long LOOK_UP_MINUTES = 3;
+    private static final long LOOK_UP_SECONDS = 5;
 
     private final WriteMix mix;
     private final History history;
@@ -53,7 +53,7 @@ public final class WriteLoad implements AutoCloseable {
         this.history = history;
         bulks = new BulkClient(router, TIMEOUT);
         doubts = new Doubts(router, history);
-        lookUps.scheduleWithFixedDelay(doubts::lookUp, LOOK_UP_MINUTES, LOOK_UP_MINUTES, TimeUnit.MINUTES);
+        lookUps.scheduleWithFixedDelay(() -> doubts.lookUpIfDue(System.nanoTime()), LOOK_UP_SECONDS, LOOK_UP_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Returns when the schedule has ended and every bulk is answered or given up. {@code samples} is called from many threads. */

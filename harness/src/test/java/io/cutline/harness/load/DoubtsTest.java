@@ -1,5 +1,6 @@
 package io.cutline.harness.load;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
@@ -77,6 +78,18 @@ class DoubtsTest {
         doubts.resolve();
 
         assertThat(applied).containsExactly("1 at 3:40");
+    }
+
+    @Test
+    void aRoundThatAFaultCutShortIsRepeatedBeforeADeleteIsForgotten() {
+        Write delete = Write.delete(Table.ORDERS, 4);
+        long dueNanos = System.nanoTime() + Duration.ofMinutes(3).toNanos();
+        doubt(delete, new RestClient.Response(503, "{}"));
+        doubts.lookUpIfDue(dueNanos);
+        answers.put(delete.path(), new RestClient.Response(404, "{\"_shard\": 1, \"_seq_no\": 8}"));
+        doubts.lookUpIfDue(dueNanos + Duration.ofSeconds(5).toNanos());
+
+        assertThat(applied).containsExactly("4 at 1:8");
     }
 
     private void doubt(Write write, RestClient.Response answer) {
