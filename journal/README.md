@@ -186,6 +186,7 @@ An outside check of f5f98ea found those that have numbers. Each entry says how o
 - new: [An override that was paused dropped writes that came after it](bug-new-late-force.md)
 - new: [Cuts age while leads are handed back](bug-new-leads-handed-back.md)
 - new: [`load` stopped if a node died while its index opened](bug-new-load-stops-as-index-opens.md)
+- new: [Half an hour at full load was called void](bug-new-long-run-was-void.md)
 - new: [A node that was given up woke and acknowledged writes](bug-new-loss-notices.md)
 - new: [After a takeover that was lost, the winner trusted the slow leader](bug-new-lost-takeover.md)
 - new: [`accept-metadata-loss` can bring back a deleted user](bug-new-metadata-loss-brings-back-user.md)

@@ -53,7 +53,8 @@ public final class WriteLoad implements AutoCloseable {
         this.history = history;
         bulks = new BulkClient(router, TIMEOUT);
         doubts = new Doubts(router, history);
-        lookUps.scheduleWithFixedDelay(() -> doubts.lookUpIfDue(System.nanoTime()), LOOK_UP_SECONDS, LOOK_UP_SECONDS, TimeUnit.SECONDS);
+        lookUps.scheduleWithFixedDelay(
+                () -> doubts.lookUpIfDue(System.nanoTime()), LOOK_UP_SECONDS, LOOK_UP_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Returns when the schedule has ended and every bulk is answered or given up. {@code samples} is called from many threads. */
